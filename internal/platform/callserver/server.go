@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"math/bits"
 	"net"
 	"net/http"
 	"runtime"
@@ -21,13 +22,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 )
 
-const (
-	// processorsPerLoop leaves most processors to the work that the calls cause. Fewer loops have larger batches.
-	processorsPerLoop = 4
-	maxLoopCount      = 8
-	// acceptRetryDelay follows a failure to accept, such as a lack of file descriptors.
-	acceptRetryDelay = 20 * time.Millisecond
-)
+// acceptRetryDelay follows a failure to accept, such as a lack of file descriptors.
+const acceptRetryDelay = 20 * time.Millisecond
 
 // Options configure a Server. A zero limit or timeout means the default.
 type Options struct {
@@ -36,7 +32,7 @@ type Options struct {
 	Logger     *slog.Logger
 	// Connections limits the connections of all listeners together.
 	Connections connlimit.Options
-	// LoopCount is by default a quarter of the processors.
+	// LoopCount is by default 1, and one more for each doubling of the processors above 4. Fewer loops have larger batches.
 	LoopCount int
 
 	// MaxStreams limits the calls of one HTTP/2 connection. A call that was reset counts until it is answered.
@@ -63,7 +59,7 @@ func (o *Options) setDefaults() {
 	if o.Connections.GetLimit == nil {
 		o.Connections.GetLimit = func() int { return math.MaxInt32 }
 	}
-	o.LoopCount = cmp.Or(o.LoopCount, min((runtime.GOMAXPROCS(0)+processorsPerLoop-1)/processorsPerLoop, maxLoopCount))
+	o.LoopCount = cmp.Or(o.LoopCount, max(bits.Len(uint(runtime.GOMAXPROCS(0)/4)), 1))
 	// One connection can carry single payments at a high rate, although each stays open until it is final.
 	o.MaxStreams = cmp.Or(o.MaxStreams, 16384)
 	o.StreamWindowBytes = max(o.StreamWindowBytes, 64<<10)
