@@ -19,8 +19,6 @@ const (
 	// A pooled call keeps buffers of up to maxRetainedBytes, and lists of up to maxRetainedFields.
 	maxRetainedBytes  = 4 << 10
 	maxRetainedFields = 32
-	// maxDiscardedBytes is the longest body that is read to its end after the response. A longer one is cut off.
-	maxDiscardedBytes = 64 << 10
 )
 
 // headersTooLarge is the body of the status 431.
@@ -131,6 +129,8 @@ type http2Stream struct {
 	sendWindow                  int64
 	// unreturnedBytes are consumed, but not yet announced in a WINDOW_UPDATE frame.
 	unreturnedBytes int
+	// lingerTime is when lingerTimeout last started for a request that continues after its response, or zero.
+	lingerTime time.Time
 	// waiting is the call's element in the connection's queue, or nil.
 	waiting *list.Element
 }
@@ -259,11 +259,6 @@ func (c *Call) endRequest() {
 // expectsContinue reports whether the peer may be waiting for the status 100 before it sends the body.
 func (c *Call) expectsContinue() bool {
 	return c.receivedBytes == 0 && c.ContentLength != 0 && !c.hasRequestEnded && strings.EqualFold(c.GetHeader("expect"), "100-continue")
-}
-
-// canDiscardBody reports whether the rest of the request is short enough to wait for after the response.
-func (c *Call) canDiscardBody() bool {
-	return c.hasRequestEnded || c.ContentLength >= 0 && c.ContentLength-c.receivedBytes <= int64(min(maxDiscardedBytes, c.receiveWindow))
 }
 
 func (c *Call) notifyReceiver(cause error) {

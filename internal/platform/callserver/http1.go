@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxDiscardedBytes is the longest rest of a body that is read after the response, so that the connection can be reused.
+const maxDiscardedBytes = 64 << 10
+
 // http1Protocol serves one request at a time. Pipelined requests wait in the connection's input.
 type http1Protocol struct {
 	connection *connection
@@ -198,7 +201,8 @@ func (p *http1Protocol) writeHead(call *Call) {
 	} else if o.contentLength >= 0 {
 		head = append(strconv.AppendInt(append(head, "Content-Length: "...), o.contentLength, 10), "\r\n"...)
 	}
-	p.isLastCall = p.isLastCall || isUnbounded && !p.isChunked || !call.canDiscardBody() || call.expectsContinue() || call.IsExcess()
+	canDiscardBody := call.hasRequestEnded || call.ContentLength >= 0 && call.ContentLength-call.receivedBytes <= maxDiscardedBytes
+	p.isLastCall = p.isLastCall || isUnbounded && !p.isChunked || !canDiscardBody || call.expectsContinue() || call.IsExcess()
 	if p.isLastCall {
 		head = appendField(head, "connection", "close")
 	} else if call.protoMinor == 0 {

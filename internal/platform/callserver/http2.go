@@ -297,6 +297,10 @@ func (p *http2Protocol) handlePing(frame *http2.PingFrame) {
 
 func (p *http2Protocol) returnWindow(call *Call, byteCount int) {
 	p.returnConnectionWindow(byteCount)
+	p.returnStreamWindow(call, byteCount)
+}
+
+func (p *http2Protocol) returnStreamWindow(call *Call, byteCount int) {
 	if call.isDetached || call.hasRequestEnded {
 		return
 	}
@@ -307,9 +311,6 @@ func (p *http2Protocol) returnWindow(call *Call, byteCount int) {
 		call.stream.unreturnedBytes = 0
 	}
 }
-
-// discardData leaves the stream's window as it is, which stops the sender.
-func (p *http2Protocol) discardData(_ *Call, byteCount int) { p.returnConnectionWindow(byteCount) }
 
 func (p *http2Protocol) returnConnectionWindow(byteCount int) {
 	p.unreturnedBytes += byteCount
@@ -390,7 +391,11 @@ func (p *http2Protocol) checkTimeouts() {
 	c, options := p.connection, p.connection.loop.options
 	p.settingCount = 0
 	for _, call := range p.streams {
-		call.checkTimeouts()
+		if c.hasExpired(call.stream.lingerTime, lingerTimeout) {
+			p.resetStream(call.stream.id, http2.ErrCodeNo, nil)
+		} else {
+			call.checkTimeouts()
+		}
 	}
 	switch {
 	case c.state != stateOpen:

@@ -72,11 +72,29 @@ func (p *http2Protocol) endResponse(call *Call) {
 	if call.IsExcess() {
 		p.drain()
 	}
-	if call.hasRequestEnded {
+	switch {
+	case call.hasRequestEnded:
 		p.removeStream(call, nil)
-	} else if !call.canDiscardBody() || call.expectsContinue() {
+	case call.output.status == http.StatusOK:
+		// A gRPC client expects this reset.
 		p.resetStream(call.stream.id, http2.ErrCodeNo, nil)
+	default:
+		call.stream.lingerTime = p.connection.loop.now
+		p.discardData(call, 0)
 	}
+}
+
+// discardData withholds the stream's window, which stops the sender, until a permanent error is sent. Some clients read no
+// response before they have sent the body, and would take a reset for a temporary fault.
+func (p *http2Protocol) discardData(call *Call, byteCount int) {
+	p.returnConnectionWindow(byteCount)
+	if call.phase != phaseEnded || call.receivedBytes > maxLingerBytes ||
+		call.output.status == http.StatusTooManyRequests || call.output.status == http.StatusServiceUnavailable {
+		return
+	}
+	call.stream.lingerTime = p.connection.loop.now
+	call.stream.unreturnedBytes = p.connection.loop.options.StreamWindowBytes - call.receiveWindow
+	p.returnStreamWindow(call, 0)
 }
 
 func (p *http2Protocol) queueCall(call *Call) {

@@ -113,6 +113,24 @@ func TestEveryKindOfCallReturnsItsWindow(t *testing.T) {
 	}
 }
 
+func TestOnlyAPermanentErrorLetsTheRequestFinish(t *testing.T) {
+	owner := newTestOwner()
+	owner.handler = comparedHandlers["/error"]
+	c := owner.start(t, withOtherTimeoutsLong(Options{})).dialHTTP2(t)
+	startRequest := func(streamID uint32, path string) {
+		requireNoError(t, c.writeHeaders(streamID, path, false))
+		requireNoError(t, c.framer.WriteData(streamID, false, largeBody[:maxFrameBytes]))
+	}
+	startRequest(1, "/handler")
+	for readFrame[*http2.WindowUpdateFrame](c).StreamID != 1 {
+	}
+	requireNoError(t, c.framer.WriteData(1, true, nil))
+	startRequest(3, "/refuse")
+	for readFrame[*http2.DataFrame](c).StreamID != 3 {
+	}
+	requireEqual(t, "the frame after a temporary error", readFrame[http2.Frame](c).Header().Type, http2.FrameRSTStream)
+}
+
 func TestResetCallCountsUntilItIsAnswered(t *testing.T) {
 	owner := newTestOwner()
 	c := owner.start(t, Options{MaxStreams: 2}).dialHTTP2(t)

@@ -107,7 +107,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	defer context.AfterFunc(s.accepting, func() { _ = listener.Close() })()
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
-		tlsConfig.NextProtos = []string{"h2", "http/1.1", TunnelProtocol}
+		tlsConfig.NextProtos = []string{"h2", "http/1.1", "http/1.0", TunnelProtocol}
 	}
 	for {
 		accepted, err := listener.Accept()
