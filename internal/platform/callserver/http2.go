@@ -49,8 +49,8 @@ type http2Protocol struct {
 	frameReader bytes.Reader
 	decoder     *hpack.Decoder
 	block       headerBlock
-	encoder     *hpack.Encoder
-	encoded     bytes.Buffer
+	// hasEmptiedTable is set if the peer knows that responses use no dynamic table.
+	hasEmptiedTable bool
 
 	// streams has the calls that are not detached.
 	streams map[uint32]*Call
@@ -77,7 +77,7 @@ func newHTTP2Protocol(c *connection) *http2Protocol {
 	}
 	p.framer = http2.NewFramer(c, &p.frameReader)
 	p.framer.SetReuseFrames()
-	p.decoder, p.encoder = hpack.NewDecoder(headerTableBytes, p.addField), hpack.NewEncoder(&p.encoded)
+	p.decoder = hpack.NewDecoder(headerTableBytes, p.addField)
 	p.decoder.SetMaxStringLength(maxHeaderBlockBytes)
 	_ = p.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.loop.options.MaxStreams)},
@@ -264,7 +264,7 @@ func (p *http2Protocol) handleSettings(frame *http2.SettingsFrame) error {
 	err := frame.ForeachSetting(func(setting http2.Setting) error {
 		switch setting.ID {
 		case http2.SettingHeaderTableSize:
-			p.encoder.SetMaxDynamicTableSize(setting.Val)
+			p.hasEmptiedTable = false
 		case http2.SettingInitialWindowSize:
 			p.initialSendWindow = int64(setting.Val)
 		}

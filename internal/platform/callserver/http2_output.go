@@ -2,15 +2,13 @@ package callserver
 
 import (
 	"net/http"
-	"strconv"
 
 	"golang.org/x/net/http2"
 )
 
 func (p *http2Protocol) requestBody(call *Call) {
 	if call.expectsContinue() {
-		p.encodeStatus(http.StatusContinue)
-		p.writeHeaderBlock(call, false)
+		p.writeHeaderBlock(call, p.connection.loop.fieldEncoder.appendStatus(p.startHeaderBlock(), http.StatusContinue), false)
 	}
 }
 
@@ -40,8 +38,7 @@ func (p *http2Protocol) sendOutput(call *Call) {
 	case !p.writeData(call):
 		return
 	case len(o.trailer) > 0:
-		p.encodeFields(o.trailer)
-		p.writeHeaderBlock(call, true)
+		p.writeHeaderBlock(call, p.connection.loop.fieldEncoder.appendFields(p.startHeaderBlock(), o.trailer), true)
 	case !isEndedByData:
 		_ = p.framer.WriteData(call.stream.id, true, nil)
 	}
@@ -121,41 +118,28 @@ func (p *http2Protocol) resumeOutput() {
 func (p *http2Protocol) writeResponseHeader(call *Call, endsStream bool) {
 	o, l := &call.output, p.connection.loop
 	call.phase = phaseBody
-	p.encodeStatus(o.status)
-	p.encodeFields(o.header)
+	block := l.fieldEncoder.appendFields(l.fieldEncoder.appendStatus(p.startHeaderBlock(), o.status), o.header)
 	if o.contentLength >= 0 {
-		// Sensitive keeps the many values out of the table.
-		_ = p.encoder.WriteField(Field{Name: "content-length", Value: strconv.FormatInt(o.contentLength, 10), Sensitive: true})
+		block = appendContentLength(block, o.contentLength)
 	}
-	_ = p.encoder.WriteField(Field{Name: "date", Value: l.date.format(l.now)})
-	p.writeHeaderBlock(call, endsStream)
+	p.writeHeaderBlock(call, l.fieldEncoder.appendField(block, "date", l.date.format(l.now)), endsStream)
 }
 
-func (p *http2Protocol) encodeStatus(status int) {
-	text := "200"
-	if status != http.StatusOK {
-		text = strconv.Itoa(status)
+// startHeaderBlock returns the buffer for writeHeaderBlock.
+func (p *http2Protocol) startHeaderBlock() []byte {
+	block := p.connection.loop.headerBuffer[:0]
+	if !p.hasEmptiedTable {
+		p.hasEmptiedTable = true
+		return append(block, emptyTableUpdate)
 	}
-	_ = p.encoder.WriteField(Field{Name: ":status", Value: text})
+	return block
 }
 
-func (p *http2Protocol) encodeFields(fields []Field) {
-	for index := range fields {
-		if isSendable(&fields[index]) {
-			_ = p.encoder.WriteField(fields[index])
-		}
+func (p *http2Protocol) writeHeaderBlock(call *Call, block []byte, endsStream bool) {
+	size := min(len(block), maxFrameBytes)
+	_ = p.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: call.stream.id, BlockFragment: block[:size], EndStream: endsStream, EndHeaders: size == len(block)})
+	for block = block[size:]; len(block) > 0; block = block[size:] {
+		size = min(len(block), maxFrameBytes)
+		_ = p.framer.WriteContinuation(call.stream.id, size == len(block), block[:size])
 	}
-}
-
-// writeHeaderBlock sends the fields that were encoded since its last call.
-func (p *http2Protocol) writeHeaderBlock(call *Call, endsStream bool) {
-	fragment := p.encoded.Next(maxFrameBytes)
-	_ = p.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: call.stream.id, BlockFragment: fragment, EndStream: endsStream, EndHeaders: p.encoded.Len() == 0,
-	})
-	for p.encoded.Len() > 0 {
-		fragment = p.encoded.Next(maxFrameBytes)
-		_ = p.framer.WriteContinuation(call.stream.id, p.encoded.Len() == 0, fragment)
-	}
-	p.encoded.Reset()
 }

@@ -61,6 +61,8 @@ type Loop struct {
 	// rawBuffer holds one read from a socket, and plainBuffer its decrypted form.
 	rawBuffer, plainBuffer []byte
 	queueMeter             queueMeter
+	headerBuffer           [1 << 10]byte
+	fieldEncoder           *fieldEncoder
 	http1Parser            http1Parser
 }
 
@@ -85,6 +87,7 @@ func newLoop(options *Options) (*Loop, error) {
 		return nil, err
 	}
 	l := &Loop{options: options, poller: poller, now: time.Now(), rawBuffer: make([]byte, readBytes), plainBuffer: make([]byte, 0, 2*readBytes)}
+	l.fieldEncoder = newFieldEncoder()
 	l.handler = options.NewHandler(l)
 	return l, nil
 }
