@@ -124,9 +124,10 @@ type output struct {
 // http2Stream is the state of a call on an HTTP/2 connection.
 type http2Stream struct {
 	id uint32
-	// headerBytes and anonymousBytes are the call's parts of the sums of those names.
-	headerBytes, anonymousBytes int
-	sendWindow                  int64
+	// headerBytes and heldBytes are the call's parts of the sums of those names.
+	headerBytes, heldBytes int
+	heldKind               heldKind
+	sendWindow             int64
 	// unreturnedBytes are consumed, but not yet announced in a WINDOW_UPDATE frame.
 	unreturnedBytes int
 	// lingerTime is when lingerTimeout last started for a request that continues after its response, or zero.
@@ -287,10 +288,10 @@ func (c *Call) sendAnswer() {
 	if !c.allowsBody(c.output.status) {
 		c.output.data = nil
 	}
-	c.finishOwner()
 	if !c.isDetached {
 		c.connection.protocol.sendOutput(c)
 	}
+	c.finishOwner()
 }
 
 func (c *Call) allowsBody(status int) bool {
@@ -341,6 +342,9 @@ func (c *Call) detach(cause error) {
 }
 
 func (c *Call) finishOwner() {
+	if !c.isDetached {
+		c.connection.protocol.holdAnswered(c)
+	}
 	c.isOwnerDone = true
 	c.releaseIfDone()
 }
@@ -349,9 +353,7 @@ func (c *Call) releaseIfDone() {
 	if !c.isDetached || !c.isOwnerDone {
 		return
 	}
-	if p, isHTTP2 := c.connection.protocol.(*http2Protocol); isHTTP2 {
-		p.uncountCall(c)
-	}
+	c.connection.protocol.uncountCall(c)
 	if c.exchange != nil {
 		c.exchange.call = nil
 	}

@@ -46,6 +46,10 @@ type protocol interface {
 	sendOutput(call *Call)
 	// resumeOutput continues the responses that waited for the backlog.
 	resumeOutput()
+	// holdAnswered notes that call stays attached after its owner is done. It may end the call instead.
+	holdAnswered(call *Call)
+	// uncountCall follows the end of both the call's attachment and its owner's use.
+	uncountCall(call *Call)
 	// abortCall ends call so that the peer sees a failure.
 	abortCall(call *Call, cause error)
 	// drain closes the connection after its open calls.

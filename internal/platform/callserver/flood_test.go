@@ -3,6 +3,7 @@ package callserver
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"runtime"
 	"strings"
 	"testing"
@@ -65,8 +66,8 @@ func TestFloodTakesBoundedMemoryAndKeepsNoCallerOut(t *testing.T) {
 			_ = c.framer.WriteData(1, false, nil)
 		}},
 		"expanding headers": {smallBytes, func(c *rawConnection, id uint32) { _ = c.writeHeaders(id, "/refuse", true, repeatedFields[:40]...) }},
-		"unread refusals":   {maxAnonymousBytes, func(c *rawConnection, id uint32) { _ = c.writeHeaders(id, "/refuse", true) }},
-		"unread handlers":   {maxAnonymousBytes, func(c *rawConnection, id uint32) { _ = c.writeHeaders(id, "/handler", true) }},
+		"unread refusals":   {maxHeldBytes, func(c *rawConnection, id uint32) { _ = c.writeHeaders(id, "/refuse", true) }},
+		"unread handlers":   {maxHeldBytes, func(c *rawConnection, id uint32) { _ = c.writeHeaders(id, "/handler", true) }},
 		"large headers": {2 * maxOpenHeaderBytes, func(c *rawConnection, id uint32) {
 			_ = c.writeHeaders(id, "/echo", false, "authorization", "a", "x-large", fmt.Sprint(id, largeValue))
 		}},
@@ -98,6 +99,30 @@ func TestFloodTakesBoundedMemoryAndKeepsNoCallerOut(t *testing.T) {
 	}
 }
 
+func TestUnreadErrorsOfAllConnectionsTakeBoundedMemory(t *testing.T) {
+	const connectionCount, callCount = 10, 16_000
+	for _, endsStream := range []bool{true, false} {
+		owner := newTestOwner()
+		server := owner.start(t, withOtherTimeoutsLong(Options{LoopCount: 1}))
+		initialBytes := server.measureLiveBytes()
+		for range connectionCount {
+			// Either the response lacks a window, or the request does not end.
+			c, frames := server.dialHTTP2(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: map[bool]uint32{false: 100}[endsStream]}), new(bytes.Buffer)
+			writer := newFrameWriter(frames)
+			_ = writer.framer.WriteWindowUpdate(0, 1<<30)
+			for index := range uint32(callCount) {
+				_ = writer.writeHeaders(2*index+1, "/refuse", endsStream, "authorization", "a")
+			}
+			go func() { _, _ = io.Copy(io.Discard, c) }()
+			c.writeText(frames.String())
+		}
+		waitUntil(t, "every call has started", func() bool { return owner.startCount.Load() == connectionCount*callCount })
+		if usedBytes := server.measureLiveBytes() - initialBytes; usedBytes > maxHeldBytes {
+			t.Errorf("with endsStream %t, the calls hold %d bytes, expected at most %d", endsStream, usedBytes, maxHeldBytes)
+		}
+	}
+}
+
 // requireEmpty waits until the loops count no call.
 func (s *testServer) requireEmpty(t testing.TB) {
 	t.Helper()
@@ -105,7 +130,7 @@ func (s *testServer) requireEmpty(t testing.TB) {
 		waitUntil(t, "the loop counts no call", func() bool {
 			isEmpty := make(chan bool)
 			loop.Post(func() {
-				isEmpty <- loop.pacer.openCallCount == 0 && loop.anonymousBytes == 0 && len(loop.deadlines) == 0
+				isEmpty <- loop.pacer.openCallCount == 0 && loop.heldBytes == [heldKindCount]int{} && len(loop.deadlines) == 0
 			})
 			return <-isEmpty
 		})

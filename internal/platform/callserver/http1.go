@@ -273,6 +273,10 @@ func (p *http1Protocol) detachCalls(cause error) {
 	}
 }
 
+// One call at a time needs no limit of memory.
+func (*http1Protocol) holdAnswered(*Call) {}
+func (*http1Protocol) uncountCall(*Call)  {}
+
 func (p *http1Protocol) abortCall(_ *Call, cause error) {
 	p.detachCalls(cause)
 	p.connection.closeAfterOutput()

@@ -56,6 +56,7 @@ type http2Protocol struct {
 	streams map[uint32]*Call
 	// callCount and headerBytes also include the detached calls that their owners still have.
 	callCount, headerBytes int
+	heldBytes              [heldKindCount]int
 	// lastStreamID is the greatest that the peer has used, and lastServedID the greatest that the handler got.
 	lastStreamID, lastServedID uint32
 	// waiting has the calls, as *Call, whose output waits for sendWindow or for the backlog.

@@ -17,9 +17,6 @@ const (
 	maxHeaderBlockBytes = 2 * maxHeaderBytes
 	// maxOpenHeaderBytes limits the headers of all calls on a connection: 2 KiB for each of 16,384.
 	maxOpenHeaderBytes = 32 << 20
-	// maxAnonymousBytes limits the calls of all unauthenticated connections on a loop. Each connection can
-	// always have minAnonymousCalls. A call counts as its headers and anonymousCallBytes, for the goroutine of an http.Handler.
-	maxAnonymousBytes, anonymousCallBytes, minAnonymousCalls = 32 << 20, 16 << 10, 4
 )
 
 // headerBlock is the state of the HEADERS and CONTINUATION frames that are being decoded.
@@ -154,13 +151,12 @@ func (p *http2Protocol) handleTrailer(block *headerBlock) error {
 
 // checkRequest returns the stream error of a new request, or http2.ErrCodeNo.
 func (p *http2Protocol) checkRequest(block *headerBlock) http2.ErrCode {
-	call, l := block.call, p.connection.loop
+	call := block.call
 	isComplete := block.pseudoHeaders&hasScheme != 0 && httpguts.ValidHeaderFieldName(call.Method) && (strings.HasPrefix(call.Path, "/") || call.Path == "*")
 	switch {
 	case block.isMalformed, !isComplete && block.fieldBytes <= maxHeaderBytes, block.endsStream && call.ContentLength > 0:
 		return http2.ErrCodeProtocol
-	case p.state == http2Draining, p.callCount >= l.options.MaxStreams, p.headerBytes > maxOpenHeaderBytes,
-		l.anonymousBytes > maxAnonymousBytes && p.callCount >= minAnonymousCalls && !p.connection.slot.IsAuthenticated():
+	case p.state == http2Draining, !p.hasRoomForCall():
 		return http2.ErrCodeRefusedStream
 	}
 	return http2.ErrCodeNo
@@ -187,21 +183,4 @@ func (p *http2Protocol) startStream(block *headerBlock) error {
 		return p.endRequest(call)
 	}
 	return nil
-}
-
-// countCall follows StartCall, which may have authenticated the connection.
-func (p *http2Protocol) countCall(call *Call) {
-	p.callCount++
-	p.headerBytes += call.stream.headerBytes
-	if !p.connection.slot.IsAuthenticated() {
-		call.stream.anonymousBytes = call.stream.headerBytes + anonymousCallBytes
-		p.connection.loop.anonymousBytes += call.stream.anonymousBytes
-	}
-}
-
-// uncountCall follows the end of both the stream and the owner's use of call.
-func (p *http2Protocol) uncountCall(call *Call) {
-	p.callCount--
-	p.headerBytes -= call.stream.headerBytes
-	p.connection.loop.anonymousBytes -= call.stream.anonymousBytes
 }

@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxSweepInterval is the precision of the transport's timeouts.
-	maxSweepInterval = 500 * time.Millisecond
+	maxSweepInterval    = 500 * time.Millisecond
+	maxRetainedListSize = 16 << 10
 	// readBytes is the most that one connection reads in one batch.
 	readBytes = 64 << 10
 	// maxBatchBytes is the input after which a batch ends, so that responses do not wait for all sockets of an overloaded loop.
@@ -45,9 +46,8 @@ type Loop struct {
 	// connections is indexed by file descriptor.
 	connections     []*connection
 	connectionCount int
-	// anonymousBytes is the sum that maxAnonymousBytes limits.
-	anonymousBytes int
-	isDraining     bool
+	heldBytes       [heldKindCount]int
+	isDraining      bool
 	// deferred are the connections that have input to process without an event of the poller, and dirty are those to flush.
 	deferred, dirty, spareConnections []*connection
 	releases                          []release
@@ -207,8 +207,7 @@ func (l *Loop) visitConnections(list *[]*connection, visit func(*connection)) {
 	for _, c := range batch {
 		visit(c)
 	}
-	clear(batch)
-	l.spareConnections = batch[:0]
+	l.spareConnections = emptyList(batch)
 }
 
 func (l *Loop) processInbox() {
@@ -219,8 +218,7 @@ func (l *Loop) processInbox() {
 	for _, task := range tasks {
 		l.runCallback(nil, task)
 	}
-	clear(tasks)
-	l.spareInbox.tasks = tasks[:0]
+	l.spareInbox.tasks = emptyList(tasks)
 }
 
 func (l *Loop) processAnswers() {
@@ -231,8 +229,7 @@ func (l *Loop) processAnswers() {
 	for _, call := range answered {
 		call.sendAnswer()
 	}
-	clear(answered)
-	l.spareInbox.answered = answered[:0]
+	l.spareInbox.answered = emptyList(answered)
 }
 
 func (l *Loop) processReleases() {
@@ -245,8 +242,16 @@ func (l *Loop) processReleases() {
 			r.call.recycle()
 		}
 	}
-	clear(l.releases)
-	l.releases = l.releases[:0]
+	l.releases = emptyList(l.releases)
+}
+
+// emptyList keeps the storage of list, unless a burst has made that large.
+func emptyList[T any](list []T) []T {
+	if cap(list) > maxRetainedListSize {
+		return nil
+	}
+	clear(list)
+	return list[:0]
 }
 
 // runCallback runs code of the server's user. A panic closes c, if that is not nil.
