@@ -237,11 +237,23 @@ func (c *Call) receiveData(data []byte) {
 	}
 	switch {
 	case c.isReceiving():
-		c.body = append(c.body, data...)
+		c.appendBody(data)
 		c.connection.protocol.returnWindow(c, len(data))
 	case c.exchange == nil || !c.exchange.request.appendData(data):
 		c.connection.protocol.discardData(c, len(data))
 	}
+}
+
+// appendBody doubles the buffer, up to the announced length. The smaller steps of append would copy a large body five times.
+func (c *Call) appendBody(data []byte) {
+	if size := len(c.body) + len(data); size > cap(c.body) {
+		capacity := max(size, 2*cap(c.body))
+		if c.ContentLength >= 0 {
+			capacity = int(min(int64(capacity), c.ContentLength))
+		}
+		c.body = append(make([]byte, 0, capacity), c.body...)
+	}
+	c.body = append(c.body, data...)
 }
 
 func (c *Call) endRequest() {
