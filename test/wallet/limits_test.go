@@ -163,6 +163,7 @@ func (l *limitTest) checkSanctionedPayee() {
 	newRelease := func() client.Transfer { return client.NewOverflowRelease(before.OverflowAccount, payment, payee, 30) }
 	l.requireReceipt(l.submit(newRelease())[0], client.StatusRejected, "exceeds_credit_limit", "")
 	l.requireReceipt(l.submit(client.NewRefund(payment, payee, 1))[0], client.StatusRejected, "exceeds_payment", "")
+	l.requireOutput(fmt.Sprintf("holds --account %d --json", before.OverflowAccount), payment.ID.String(), `"to": 4`, `"amount": 70`, `"payer": 3`)
 	l.requireOutput("account set-limits 4 --daily-credit-limit none")
 	cancelled := newRelease()
 	_, err := l.ledger.CancelTransfers(l.Context(), client.Key{ID: cancelled.ID, From: cancelled.From})

@@ -9,11 +9,12 @@ import (
 const scanChunkHolds = 1 << 14
 
 // ListOpenHolds returns up to limit holds of payer that are open in the newest state, by ascending slot from
-// firstSlot, which counts from 1. It reads the shard's open holds, and no history.
+// firstSlot, which counts from 1. Those of an overflow account are its diversions. It reads the shard's open holds, and no history.
 func (s *Store) ListOpenHolds(payer block.AccountID, firstSlot uint64, limit int) (holds []state.OpenHold, err error) {
 	for slot := firstSlot; slot != 0 && len(holds) < limit && err == nil; {
 		err = s.readState(0, func(state *state.State) {
-			if state.GetAccount(payer.Index(s.options.ShardCount)).Held == 0 {
+			account := state.GetAccount(payer.Index(s.options.ShardCount))
+			if hasDiversions := payer.IsOverflow(s.options.ShardCount) && account.Balance > 0; account.Held == 0 && !hasDiversions {
 				slot = 0
 			} else {
 				holds, slot = state.AppendOpenHolds(holds, payer, slot, scanChunkHolds)
