@@ -104,6 +104,10 @@ func checkForgedHeadersAndProofs(e *executor, registeredKey ed25519.PrivateKey) 
 	for field := range reflect.TypeFor[block.Header]().Fields() {
 		changed := *honest
 		switch value := reflect.ValueOf(&changed.Header).Elem().FieldByIndex(field.Index); {
+		case field.Name == "Assets":
+			changed.Header.Assets = changed.Header.Assets.Append(1, block.AssetTotals{AccountCount: 1})
+		case field.Name == "Rules":
+			changed.Header.Rules = block.RulesID{Version: 1, Hash: block.Hash{1}}
 		case value.CanUint():
 			value.SetUint(value.Uint() ^ 1)
 		case value.CanInt():

@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/daemon"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	orderingclient "github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/transport"
@@ -28,7 +29,8 @@ type executor struct {
 	dispatcher *dispatcher.Dispatcher
 	results    chan dispatcher.Result
 	// states holds each shard's final state.
-	states []*state.State
+	states    []*state.State
+	debtLimit uint64
 }
 
 func openTransport(t *testing.T, process *config.Process) *transport.Transport {
@@ -56,10 +58,11 @@ func startExecutor(t *testing.T, process *config.Process) *executor {
 		return e.chain.HandleMessage(from, message) || e.dispatcher.HandleMessage(from, message)
 	})
 	e.chain.Start()
+	var supply uint64
 	for shard := range process.Genesis.GetShardCount() {
 		state, err := process.LoadGenesisState(block.ShardID(shard))
 		harness.RequireNoError(t, err)
-		e.states = append(e.states, state)
+		e.states, supply = append(e.states, state), supply+state.TotalMoney()
 		harness.WaitUntil(t, func() error {
 			view := e.chain.View()
 			if view == nil {
@@ -69,6 +72,7 @@ func startExecutor(t *testing.T, process *config.Process) *executor {
 			return e.proposeCommand(&wire.Command{Command: &wire.Command_EpochClaim{EpochClaim: claim}})
 		})
 	}
+	e.debtLimit = block.ComputeDebtLimit(supply, len(e.states))
 	return e
 }
 
@@ -96,6 +100,7 @@ func (e *executor) buildBlock(shardState *state.State, segments []block.InboxSeg
 	view := e.chain.View()
 	tip := view.Shards[shardState.Shard()]
 	builder := state.NewBuilder(shardState.Clone(), view.ChainID, tip.Epoch, tip.Number, tip.Hash)
+	builder.Configure(state.Settings{Format: chain.GetBlockFormat(view.Config), DebtLimit: e.debtLimit, Rules: chain.GetLimitRules(view.Config)})
 	builder.OpenBlock(e.chain.LedgerTime())
 	for _, segment := range segments {
 		builder.ConsumeSegment(segment)
