@@ -135,7 +135,7 @@ func checkFixtureData(t *testing.T, fixture releaseFixture) {
 
 // checkUpgrade activates the newest cluster version, in which the release's history and IDs must be the same.
 func (f releaseFixture) checkUpgrade(t *testing.T, cluster *harness.Cluster, format int) {
-	balances, height := cluster.RunCommand(t, "export").RequireSuccess(t), f.readFile(t, "expected/height")
+	balances, height := waitForSettledExport(t, cluster), f.readFile(t, "expected/height")
 	if format == 3 { // Only that format's imports keyed references by their bytes.
 		cluster.RunCommand(t, "cluster", "finish-upgrade").RequireFailure(t, "load-references")
 		cluster.RunCommand(t, "account", "load-references", filepath.Join(f.directory, "account-ids.csv")).RequireSuccess(t)
@@ -144,11 +144,25 @@ func (f releaseFixture) checkUpgrade(t *testing.T, cluster *harness.Cluster, for
 	cluster.RunCommand(t, "transfer", "--from=1", "--to=2", "--amount=1").RequireSuccess(t)
 	cluster.RunCommand(t, "transfer", "--from=2", "--to=1", "--amount=1").RequireSuccess(t)
 	f.resendOperations(t, cluster)
-	if actual := cluster.RunCommand(t, "export").RequireSuccess(t); actual != balances {
+	if actual := waitForSettledExport(t, cluster); actual != balances {
 		t.Errorf("the export after the upgrade is\n%s\nexpected\n%s", actual, balances)
 	}
 	f.requireCSV(t, "export.csv", cluster.RunCommand(t, "export", "--height", height))
 	cluster.RunCommand(t, "audit").RequireSuccess(t)
+}
+
+// waitForSettledExport returns the first export without a credit that its payee's shard has yet to consume.
+func waitForSettledExport(t *testing.T, cluster *harness.Cluster) (export string) {
+	harness.WaitUntil(t, func() error {
+		export = cluster.RunCommand(t, "export").RequireSuccess(t)
+		for _, row := range parseCSVRows(t, export) {
+			if row["incoming"] != "0" {
+				return fmt.Errorf("account %s has incoming %s, expected 0", row["id"], row["incoming"])
+			}
+		}
+		return nil
+	})
+	return export
 }
 
 func TestReleaseFixtureBackupRestoresWhole(t *testing.T) { runOnEachRelease(t, checkFixtureBackup) }
