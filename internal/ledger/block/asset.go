@@ -97,7 +97,7 @@ func (o *Operation) HasOnlyGenesisAccounts(shardCount int) bool {
 // Only a release, a return and their cancellation may be from an overflow account.
 func (o *Operation) FindSystemAccount(shardCount int) (field string, _ AccountID) {
 	switch {
-	case o.From.IsSystem(shardCount) && !(o.From.IsOverflow(shardCount) && (o.Kind.ResolvesDiversion() || o.Kind == KindCancel)):
+	case o.From.IsSystem(shardCount) && (!o.From.IsOverflow(shardCount) || !o.Kind.ResolvesDiversion() && o.Kind != KindCancel):
 		return "from", o.From
 	case o.To.IsSystem(shardCount):
 		return "to", o.To

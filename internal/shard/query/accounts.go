@@ -11,8 +11,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// MaxRangeAccounts limits one AccountRangeQuery. An account takes at most 31 bytes of the answer, or 210 with limits.
-const MaxRangeAccounts = 1 << 19
+const (
+	// MaxRangeAccounts limits one AccountRangeQuery, so that its answer fits in wire.MaxMessageBytes. An account takes at most
+	// 31 bytes of it, or 210 with limits.
+	MaxRangeAccounts = 1 << 18
+	// maxAnsweredRangeAccounts is MaxRangeAccounts of the nodes of cluster version 4.
+	maxAnsweredRangeAccounts = 1 << 19
+)
 
 // AccountResult is an account at one height.
 type AccountResult struct {
@@ -154,8 +159,8 @@ func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
 }
 
 func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, error) {
-	if query.GetCount() > MaxRangeAccounts {
-		return nil, fmt.Errorf("range of %d accounts is above the limit of %d", query.GetCount(), MaxRangeAccounts)
+	if query.GetCount() > maxAnsweredRangeAccounts {
+		return nil, fmt.Errorf("range of %d accounts is above the limit of %d", query.GetCount(), maxAnsweredRangeAccounts)
 	}
 	accounts, err := r.view.Store.GetStateAt(r.number, query.GetFirstIndex(), uint64(query.GetCount()))
 	if err != nil {
