@@ -184,7 +184,7 @@ func (c *testCluster) requireOpenCallsDuringHandshakes() {
 		var endedCount atomic.Int64
 		for range connectionCount {
 			group.Go(func() error {
-				response, err := c.openCall(ctx, c.newHTTP2Client(), address, "/open")
+				response, err := c.openCall(ctx, c.newHTTP2Client(), address, "/open") //nolint:bodyclose // ctx closes it.
 				if err == nil {
 					go func() {
 						_, _ = io.Copy(io.Discard, response.Body)

@@ -19,7 +19,7 @@ func isCleartextHealthCheck(ctx context.Context, accepted *net.TCPConn) (isCheck
 	var start [len("GET /healthz ")]byte
 	err = raw.Read(func(descriptor uintptr) bool {
 		_, _, err := unix.Recvfrom(int(descriptor), start[:], unix.MSG_PEEK)
-		return err != unix.EAGAIN //nolint:errorlint // The system call does not wrap it.
+		return err != unix.EAGAIN
 	})
 	return bytes.HasPrefix(start[:], []byte("GET /healthz ")) || bytes.HasPrefix(start[:], []byte("GET /readyz ")), err
 }

@@ -35,6 +35,19 @@ func TestCongestionBoundsTheWaitAndKeepsWorkersBusy(t *testing.T) {
 	c.requireResults(2500 * time.Millisecond)
 }
 
+func TestStatusShowsTheWaitForAWorker(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{shardCount: 4, proverCount: 1, workerCount: 2})
+	c.RunFor(time.Second)
+	if status := c.dispatchers[0].Status(); status.QueueWait != 0 || status.CountUnqueuedWorkers(0) != 2 {
+		t.Errorf("an idle pool has a wait of %s and %d workers, expected none and 2", status.QueueWait, status.CountUnqueuedWorkers(0))
+	}
+	c.runAdmittedLoad(time.Second, block.MaxWeight)
+	if status := c.dispatchers[0].Status(); status.QueueWait < proofTime || status.CountUnqueuedWorkers(0) != 0 {
+		t.Errorf("a full pool has a wait of %s and %d workers, expected at least %s and none", status.QueueWait, status.CountUnqueuedWorkers(0), proofTime)
+	}
+}
+
 func TestStalledPinnedProverCongestsOnlyItsShard(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 2, workerCount: 1})

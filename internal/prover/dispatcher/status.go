@@ -33,9 +33,21 @@ type ProverStatus struct {
 
 // HasProver reports whether a prover that receives jobs serves shard.
 func (s Status) HasProver(shard block.ShardID) bool {
-	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool {
-		return prover.Reachable && !prover.ReceivesNoJobs && prover.config.ServesShard(uint32(shard))
-	})
+	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool { return prover.takesJobs(shard) })
+}
+
+func (p *ProverStatus) takesJobs(shard block.ShardID) bool {
+	return p.Reachable && !p.ReceivesNoJobs && p.config.ServesShard(uint32(shard))
+}
+
+// CountUnqueuedWorkers returns the number of workers that serve shard, or 0 if a block has waited for one.
+func (s Status) CountUnqueuedWorkers(shard block.ShardID) (count int) {
+	for index := range s.Provers {
+		if s.QueueWait < tickInterval && s.Provers[index].takesJobs(shard) {
+			count += s.Provers[index].Workers
+		}
+	}
+	return count
 }
 
 // ListProversWithoutJobs names the provers that answer but receive no jobs.

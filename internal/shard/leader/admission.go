@@ -94,7 +94,7 @@ type admission struct {
 
 	limits backlogLimits
 	// weightLimit is limits.weight or, on a busy shard, what it gets ordered within the cap on age: its wait is then no
-	// longer than a quiet shard's. It includes the part that callerShareRatio keeps free.
+	// longer than a quiet shard's. Free provers raise it too. It includes the part that callerShareRatio keeps free.
 	weightLimit int
 	// blockLimit is limits.blockCount, plus the blocks that a busy shard needs for its further weight.
 	blockLimit int
@@ -112,7 +112,7 @@ func (a *admission) recordOrderedWeight(weight int) { a.orderedWeightRate += wei
 func (a *admission) updateLimits() {
 	a.orderedWeightRate -= a.orderedWeightRate / ticksPerSecond
 	a.limits = computeBacklogLimits(a.env.View.Config.GetProofTime(), a.env.ProofSlowdown)
-	weight := max(a.limits.weight, min(int(float64(a.orderedWeightRate)*a.limits.age.Seconds()), maxScaledWeight))
+	weight := max(a.limits.weight, min(max(int(float64(a.orderedWeightRate)*a.limits.age.Seconds()), a.computeFreeWeight()), maxScaledWeight))
 	a.weightLimit, a.blockLimit = weight+weight/callerShareRatio, a.limits.blockCount+(weight-a.limits.weight)/block.MaxSegmentCredits
 	// Slow links or disks allow older and more blocks, but no more weight.
 	extraAge := min(a.env.StepDelay.GetTimeout(minOrderingTime, orderingSteps), maxOrderingTime) - minOrderingTime
@@ -123,6 +123,15 @@ func (a *admission) updateLimits() {
 	} else if a.env.ticks%ticksPerSecond == 0 {
 		a.recentViews = [2]*chain.View{a.env.View, a.recentViews[0]}
 	}
+}
+
+// computeFreeWeight returns the backlog that the provers can carry, one proof each and one that is being ordered, while no block
+// waits for them or is late. It admits a step in load before any of that has been ordered.
+func (a *admission) computeFreeWeight() int {
+	if a.backlog.getAge() > a.limits.age-minOrderingTime+BlockInterval {
+		return 0
+	}
+	return 2 * a.env.UnqueuedWorkerCount * block.MaxWeight
 }
 
 // getBackgroundWeightLimit returns the backlog up to which credits and expiries may open blocks, so that they cannot keep

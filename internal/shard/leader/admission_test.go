@@ -161,6 +161,23 @@ func TestHeavyCallerAboveTheWeightLimitRefusesNoLightOne(t *testing.T) {
 	}
 }
 
+func TestFreeProversAdmitAStepInLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		workerCount          int
+		age                  time.Duration
+		minBlocks, maxBlocks int
+	}{"busy provers": {0, 0, 6, 7}, "free provers": {8, 0, 16, 18}, "late block": {8, time.Second, 5, 7}} {
+		f := newFixture(t)
+		f.env.UnqueuedWorkerCount = test.workerCount
+		f.submit("", f.newTransfers(1, 2, 4)...)
+		f.advance(test.age + TickInterval)
+		f.requireCause(f.fillBacklog(""), CauseCallerShare)
+		if count := f.backlog.weight / block.MaxWeight; count < test.minBlocks || count > test.maxBlocks {
+			t.Errorf("%s: the backlog has %d full blocks, expected %d to %d", name, count, test.minBlocks, test.maxBlocks)
+		}
+	}
+}
+
 func TestAdoptedBlocksKeepTheirAge(t *testing.T) {
 	previous := newFixture(t)
 	previous.submit("", previous.newTransfers(1, 2, 3)...)

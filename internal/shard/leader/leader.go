@@ -52,7 +52,9 @@ type Conditions struct {
 	Voters, Learners []peers.Member
 	// ProofSlowdown is the measured proof time over the configured one.
 	ProofSlowdown float64
-	StepDelay     detector.StepDelay
+	// UnqueuedWorkerCount is the number of the shard's prover workers, or 0 while any block of the node waits for one.
+	UnqueuedWorkerCount int
+	StepDelay           detector.StepDelay
 
 	AreDisksLow, IsChainDown, AreProversCongested bool
 	// IsViewStale means that NodeView may lack a closure that a caller has seen.

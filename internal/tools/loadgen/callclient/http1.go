@@ -131,6 +131,7 @@ func (h *http1Connection) exchangeMessages(call *Call) (_ response, isReusable b
 	if err != nil {
 		return response{}, false, err
 	}
+	defer header.Body.Close()
 	_, err = h.buffer.ReadFrom(http.MaxBytesReader(nil, header.Body, maxResponseBytes))
 	return response{status: header.StatusCode, body: h.buffer.Bytes()}, !header.Close, err
 }
