@@ -77,6 +77,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A statement page reads only its own records](statement-pages.md)
 - [Limits, debt and linked transfers without a cost for other accounts](wallet-rules.md)
 - [A model of the wallet rules, and ten mistakes in their design](wallet-model.md)
+- [Assets, system accounts and totals](assets.md)
+- [Codes, external IDs and longer references](transfer-labels.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)
 - [Unique references: state machines, and the last two Unicode cases](references-as-state-machines.md)
 - [Reads at a height](reads-at-a-height.md)

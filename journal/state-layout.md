@@ -94,7 +94,7 @@ Long records make a start slower, and a failover without a warm successor. `Read
 
 ## Where the rest goes
 
-Nothing below has code yet. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
+This was the plan before any of it had code. [Assets](assets.md) and [labels](transfer-labels.md) say what was built of theirs, and where it differs. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
 
 | What | Where |
 | --- | --- |
