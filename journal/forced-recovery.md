@@ -34,8 +34,8 @@ The checks run before anything is retired, so a refusal leaves every lost proces
    entry that creates an account or starts an epoch and that no survivor knows to be committed. Payments before that entry are kept in either case.
 3. **An old disk counts as a lost orderer.** With two lost and a third on an old disk, case 2 arises too. An empty disk is counted. An old one cannot be seen, and remains.
 
-Two more came from reading. A replacement that starts after the command could join three cut-off orderers, and carry a later term of theirs to the survivors, so the command waits for all replacements if a majority is lost. And an orderer
-that loses its disk later dials the genesis addresses, at which retired processes may run, so every process sends its retirements to an orderer that is recovering.
+Two more came from reading. A replacement that starts after the command could join three cut-off orderers, and carry a later term of theirs to the survivors, so the command waits for all replacements if a majority is lost. And a process
+that loses its disk later dials the genesis addresses, at which retired processes may run, so the survivors send their retirements to each process that starts.
 
 The simulator found one fault of liveness in 100 seeds of interruptions. The command waited for its generation with five reads of the chain, which took 88 s on the delayed network. It now polls the node's view for 10 s.
 
@@ -43,6 +43,7 @@ The simulator found one fault of liveness in 100 seeds of interruptions. The com
 
 - What only a lost node has reported as final, and no surviving log has, is lost. The new generation keeps its IDs from being used again.
 - If a node has seen more than the surviving logs hold, the command refuses, and the way out is a restore from the disks.
+- A survivor that loses its disk while a retired majority of the orderers runs can hear those first. If it is a node, and takes a block from them, the orderers halt as after any fork.
 - Without an ordering majority, a node checks the token against the last configuration that it knows.
 - A height of the old generation counts as shared up to the end of the kept log, although a cut-off majority may have ordered other blocks at its last heights.
 
@@ -50,3 +51,5 @@ The simulator found one fault of liveness in 100 seeds of interruptions. The com
 
 On real processes with 3 cores of a busy machine, the command and the first 321 final payments took 3.9 s after the loss of a region and a restart (one run), of which 1.5 s are its probes. `test/simulation/forced_recovery_test.go` requires a final payment
 on every shard within 10 s of simulated time, interrupts the command at each step, and has each refusal. `test/operations/recovery_test.go` uses real processes and certificates.
+
+In one run on real processes, three orderers and two of a shard's three nodes were paused, replaced and resumed. That shard paid 2.7 s after the command. The old side sealed itself, and a survivor that then lost its disk ignored it.

@@ -206,3 +206,13 @@ func TestRepairWaitsForTheTipAndIsCancelledWhenTheMajorityReturns(t *testing.T) 
 		s.waitForPlacements("every move to end", func() bool { return !slices.ContainsFunc(s.config.GetPlacements(), placement.IsMoving) })
 	}, func(p *parameters) { p.hasLocation = false })
 }
+
+// With a timeout below the permitted one, most random faults start moves and repairs, and most of those meet the next fault.
+func TestSeedsWithAShortDeadNodeTimeout(t *testing.T) {
+	t.Parallel()
+	for offset := range (*seedCount + 3) / 4 {
+		runSeed(t, *firstSeed+offset, func(p *parameters) {
+			p.nodeCount, p.deadNodeTimeoutMicros = max(p.nodeCount, 6), new(uint64(time.Second.Microseconds()))
+		})
+	}
+}

@@ -35,6 +35,8 @@ type parameters struct {
 	maxBlocksPerProof uint32
 	// activeVersion is the cluster version, or 0 for version.Max.
 	activeVersion uint32
+	// deadNodeTimeoutMicros is nil for the default, which no run reaches.
+	deadNodeTimeoutMicros *uint64
 
 	// reservesLoadPayers keeps the random clients from the payers of loadEveryShard. A drained payer waits for the ordering of its
 	// debits, which a measurement would take for a delay of the provers.
@@ -110,6 +112,7 @@ func (p *parameters) newGenesisState(id block.ShardID) *state.State {
 
 func (p *parameters) newGenesis() *wire.Genesis {
 	config := &wire.Config{Version: 1, ActiveVersion: cmp.Or(p.activeVersion, version.Max), MaxBlocksPerProof: p.maxBlocksPerProof}
+	config.DeadNodeTimeoutMicros = p.deadNodeTimeoutMicros
 	setProofTime(config, p.proofTime)
 	if p.hasLocation {
 		config.History = &wire.HistoryConfig{Location: locationName, RetentionMicros: uint64(p.localRetention.Microseconds())}

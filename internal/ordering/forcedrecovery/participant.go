@@ -77,9 +77,11 @@ func (p *Participant) HandleMessage(from wire.Peer, message proto.Message) bool 
 	}
 	switch message := message.(type) {
 	case *wire.RecoveryRequest:
-		// An orderer with an empty disk dials the addresses of the genesis, at which the retired processes may still run.
-		if record := p.record.Load(); len(record.GetEnrollments()) > 0 {
-			p.Network.Send(from.Name, record)
+		p.announceRetirements(from.Name)
+		return false
+	case *wire.RecoveryReply:
+		if from.Role == wire.RoleNode && !message.GetIsConfirmed() {
+			p.announceRetirements(from.Name)
 		}
 		return false
 	case *wire.Retirements:
@@ -94,6 +96,14 @@ func (p *Participant) HandleMessage(from wire.Peer, message proto.Message) bool 
 		return false
 	}
 	return true
+}
+
+// announceRetirements informs a process that has just started. With an empty disk it dials the addresses of the genesis, at
+// which the retired processes may still run.
+func (p *Participant) announceRetirements(recipient string) {
+	if record := p.record.Load(); len(record.GetEnrollments()) > 0 {
+		p.Network.Send(recipient, record)
+	}
 }
 
 func (p *Participant) handleRequest(coordinator string, request *wire.ForcedRecoveryRequest) {

@@ -583,7 +583,7 @@ func (x *Enrollment) GetId() string {
 }
 
 // Retirements is what a process has stored of forced recoveries, which the chain may not have yet. A process also sends it to an
-// orderer that is recovering. No field decreases.
+// orderer or a node that has just started. No field decreases.
 type Retirements struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Enrollments []*Enrollment          `protobuf:"bytes,1,rep,name=enrollments,proto3" json:"enrollments,omitempty"`
