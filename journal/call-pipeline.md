@@ -55,9 +55,17 @@ Where the time went in the table's last run, by `perf`, in µs a call with the f
 | --- | --- | --- | --- | --- | --- |
 | 15.6 | 4.7 | 3.9 | 3.5 | 4.5 | 3.8 |
 
-On 32 cores with real proofs, 40 million accounts, 8 shards, 30% cross-shard and no TLS, 60,000 payments and 120,000 reads a second were all served in three runs
-of 10 s each in JSON and in gRPC, with no refusal and no wrong answer. The nodes took 7.5 to 8.8 cores and the orderers 0.9 to 1.1. Those runs say
-nothing about latency: the machine's virtual CPUs waited 40 to 284 s in each run for their host, and the proofs' p99 alone was 0.85 to 1.5 s.
+On 32 cores with real proofs of 0.2 s and one block each, 40 million accounts, 8 shards, 30% cross-shard and no TLS on the API, 60,000 single payments and 120,000
+single reads a second were all served, with no refusal and no wrong answer. These are three alternating runs of 15 s each, with the new server, the shared read rounds
+and the paced forwards. The previous release finalized 300 to 1,200 payments a second under that load, on 12 to 15 cores.
+
+| | Final p99 | Balance p99 | Receipt p99 | Cores of the nodes | Of the orderers |
+| --- | --- | --- | --- | --- | --- |
+| JSON | 604, 612, 608 ms | 18, 18, 18 ms | 15, 15, 15 ms | 5.65, 5.78, 5.51 | 1.06, 1.05, 1.01 |
+| gRPC | 613, 600, 595 ms | 19, 18, 18 ms | 16, 15, 15 ms | 5.50, 4.99, 4.92 | 1.10, 0.99, 0.98 |
+
+That is 33 to 38 µs a call, with the cluster's fixed cost and the execution of the payments. Six earlier runs, with the first version of the pipeline and none of
+that pacing, took 7.5 to 8.8 cores in the nodes and had a final p99 of 1.2 to 10 s. Their virtual CPUs had waited 40 to 284 s each for the host, against 1 to 9 s here.
 
 Batches are no dearer on the small cluster, at 80,000 transfers a second without TLS: 1.37 against 1.39 cores for JSON batches of 1,024, and 1.39
 against 1.55 for streams, one run each. That comparison includes the other changes of the same day.

@@ -28,7 +28,7 @@ const (
 	stateServing
 	// stateDelayed has its outcome, and waits because its token wastes too much.
 	stateDelayed
-	// stateAnswered waits for ReleaseCall, and must not use transport.
+	// stateAnswered waits for ReleaseCall, and has no transport.
 	stateAnswered
 )
 
@@ -105,8 +105,15 @@ func (c *unaryCall) ReleaseCall(cause error) {
 }
 
 func (c *unaryCall) passToFallback() {
-	c.state = stateAnswered
-	c.transport.ServeHTTP(c.pipeline.fallback)
+	c.takeTransport().ServeHTTP(c.pipeline.fallback)
+}
+
+// takeTransport returns the transport for the call's one answer. The server then reuses it for another caller, who must
+// not get a second answer of this call.
+func (c *unaryCall) takeTransport() serverCall {
+	transport := c.transport
+	c.state, c.transport = stateAnswered, nil
+	return transport
 }
 
 // interrupt ends whatever the call waits for.
@@ -195,6 +202,6 @@ func (c *unaryCall) respond() {
 	}
 	// The node may still refer to the call's context, and must stop working for it.
 	c.cancel()
-	c.state, c.response, c.encoded, c.collector = stateAnswered, nil, nil, nil
-	c.transport.Respond(response)
+	c.response, c.encoded, c.collector = nil, nil, nil
+	c.takeTransport().Respond(response)
 }
