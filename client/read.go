@@ -122,7 +122,13 @@ func (c *Client) GetTransfer(ctx context.Context, key Key) (Receipt, error) {
 
 // GetTransfers looks up the current receipts of operations. Get each key from Receipt.Key if possible.
 func (c *Client) GetTransfers(ctx context.Context, keys ...Key) ([]Receipt, error) {
-	receipts, _, err := c.lookUpTransfers(ctx, keys, true)
+	receipts, _, err := c.lookUpTransfers(ctx, keys, &pollardv1.GetTransfersRequest{StatusOnly: true})
+	return receipts, err
+}
+
+// GetOutcomes is GetTransfers, but also finds a final hold without an ordering majority. Its receipt then has HoldEndingUnknown.
+func (c *Client) GetOutcomes(ctx context.Context, keys ...Key) ([]Receipt, error) {
+	receipts, _, err := c.lookUpTransfers(ctx, keys, &pollardv1.GetTransfersRequest{StatusOnly: true, AllowUnknownHoldEnding: true})
 	return receipts, err
 }
 
@@ -154,7 +160,7 @@ func (r TransferRecord) ToProto() *pollardv1.Receipt {
 
 // DescribeTransfers is GetTransfers with each operation's fields, caller and refunded total.
 func (c *Client) DescribeTransfers(ctx context.Context, keys ...Key) ([]TransferRecord, error) {
-	receipts, messages, err := c.lookUpTransfers(ctx, keys, false)
+	receipts, messages, err := c.lookUpTransfers(ctx, keys, new(pollardv1.GetTransfersRequest))
 	var records []TransferRecord
 	for index, message := range messages {
 		record := TransferRecord{Receipt: receipts[index], Caller: message.GetCaller(), RefundedAmount: message.RefundedAmount, Limits: message.Limits}
@@ -172,11 +178,12 @@ func (c *Client) DescribeTransfers(ctx context.Context, keys ...Key) ([]Transfer
 	return records, err
 }
 
-func (c *Client) lookUpTransfers(ctx context.Context, keys []Key, isStatusOnly bool) ([]Receipt, []*pollardv1.Receipt, error) {
+// lookUpTransfers sends request with keys.
+func (c *Client) lookUpTransfers(ctx context.Context, keys []Key, request *pollardv1.GetTransfersRequest) ([]Receipt, []*pollardv1.Receipt, error) {
 	if err := checkBatchSize(len(keys)); err != nil || len(keys) == 0 {
 		return nil, nil, err
 	}
-	request := &pollardv1.GetTransfersRequest{Keys: make([]*pollardv1.TransferKey, len(keys)), StatusOnly: isStatusOnly}
+	request.Keys = make([]*pollardv1.TransferKey, len(keys))
 	for index, key := range keys {
 		request.Keys[index] = key.encode()
 	}

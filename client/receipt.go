@@ -68,6 +68,8 @@ type Receipt struct {
 	// HoldEnding is KindCapture, KindVoid or KindExpireHold in a lookup of a hold that has ended, and
 	// otherwise 0.
 	HoldEnding Kind
+	// HoldEndingUnknown, which only GetOutcomes sets, means that the hold was placed and may have ended since.
+	HoldEndingUnknown bool
 }
 
 // Key returns the key with which to look the operation up. It has the epoch of a pending receipt.
@@ -112,6 +114,9 @@ func (r Receipt) String() string {
 	if r.HoldEnding != 0 {
 		text += " hold_ending=" + strings.ToLower(strings.TrimPrefix(r.HoldEnding.String(), "KIND_"))
 	}
+	if r.HoldEndingUnknown {
+		text += " hold_ending=unknown"
+	}
 	if r.Message != "" {
 		text += ": " + r.Message
 	}
@@ -133,6 +138,9 @@ func (r Receipt) ToProto() *pollardv1.Receipt {
 	if r.HoldEnding != 0 {
 		message.HoldEnding = &r.HoldEnding
 	}
+	if r.HoldEndingUnknown {
+		message.HoldEndingUnknown = &r.HoldEndingUnknown
+	}
 	return message
 }
 
@@ -145,7 +153,7 @@ func (r *Receipt) setOutcome(message *pollardv1.Receipt) {
 	r.Epoch, r.Number, r.Height = message.Epoch, message.Number, message.Height
 	r.AsOfHeight, r.HasAsOfHeight = message.GetAsOfHeight(), message.AsOfHeight != nil
 	r.RetryAfter = time.Duration(message.RetryAfterMs) * time.Millisecond
-	r.Account, r.HoldEnding = message.GetAccount(), message.GetHoldEnding()
+	r.Account, r.HoldEnding, r.HoldEndingUnknown = message.GetAccount(), message.GetHoldEnding(), message.GetHoldEndingUnknown()
 }
 
 // ReceiptError is the error of a single operation that did not succeed, or is not known to have.

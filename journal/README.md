@@ -83,6 +83,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Unique references: state machines, and the last two Unicode cases](references-as-state-machines.md)
 - [Reads at a height](reads-at-a-height.md)
 - [Reads beside the peak](reads-beside-the-peak.md)
+- [Single reads are served in batches](batched-reads.md)
 - [Evidence that shows one account only](evidence-privacy.md)
 - [Genesis and import](genesis-import.md)
 

@@ -27,4 +27,6 @@ their number grows only while calls block or cores are idle.
 **Cost and limits.** If a message of a lookup with over 50 keys per shard is lost, its repetition comes up to 1.5 s later. A lookup still has 5 s, which a starved node can exceed, so the scenario keeps its
 mark as an intermittent failure.
 
+A replica has since sent the answers of each slice of 256 keys at once, so a lookup that times out keeps those. That was not measured on a saturated machine.
+
 **Tests.** `TestSlowLookupRepeatsNoWork`, `TestCallsThatDoNotBlockStartFewGoroutines`.

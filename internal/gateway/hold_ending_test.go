@@ -31,3 +31,26 @@ func TestLookupWithoutAMajorityHasTheHeightOfAHoldEnding(t *testing.T) {
 		}
 	})
 }
+
+// unknownEndingNode cannot tell whether a hold has ended.
+type unknownEndingNode struct{ fakeNode }
+
+func (*unknownEndingNode) Lookup(_ []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
+	done([]receipt.Receipt{{Status: receipt.StatusUnknown, Height: testHeight}})
+}
+
+func TestHoldWithAnUnknownEndingIsFinalOnlyOnRequest(t *testing.T) {
+	f, node := newFixture(t), new(unknownEndingNode)
+	lookups := lookup.NewService(backend.NewLedger(node, f.chain))
+	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
+		for isAllowed, expected := range map[bool]string{false: "UNKNOWN", true: "FINAL"} {
+			keys := []*pollardv1.TransferKey{{Id: "malformed"}, {Id: testID, From: 1}}
+			response, err := lookups.GetTransfers(ctx, &pollardv1.GetTransfersRequest{Keys: keys, AllowUnknownHoldEnding: isAllowed})
+			requireNoError(t, err)
+			requireOutcomes(t, response.Receipts, "REFUSED:invalid "+expected)
+			if hold := response.Receipts[1]; hold.GetHoldEndingUnknown() != isAllowed || (hold.Height != 0) != isAllowed {
+				t.Errorf("the receipt is {%v} if allowUnknownHoldEnding is %t", hold, isAllowed)
+			}
+		}
+	})
+}

@@ -23,6 +23,9 @@ const maxShortBytes = 256
 // maxShortForwardBytes holds the single payments of several routing intervals.
 const maxShortForwardBytes = 1024
 
+// maxShortLookupBytes holds about 50 keys. The loop looks for each in memory, and leaves the rest to the work pool.
+const maxShortLookupBytes = 1024
+
 // host is the loop of one shard's replica on one node. It creates and removes the replica as the placement changes.
 type host struct {
 	*chainLoop
@@ -157,6 +160,8 @@ func isShort(message proto.Message) bool {
 	switch message := message.(type) {
 	case *wire.ForwardRequest:
 		return len(message.GetOperations()) <= maxShortForwardBytes
+	case *wire.LookupRequest:
+		return len(message.GetLookups()) <= maxShortLookupBytes
 	case *wire.QueryRequest:
 		return len(message.GetQuery().GetAccounts().GetIndexes()) <= maxShortBytes/8
 	}

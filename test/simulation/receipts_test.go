@@ -170,6 +170,12 @@ func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer receipt.Receipt, attempts []*attempt) error {
 	ordered := m.records[lookup.Key]
 	switch {
+	case answer.IsHoldWithUnknownEnding():
+		if ordered == nil || ordered.operation.Kind != block.KindHold {
+			return errors.New("the chain has no such hold")
+		}
+		answer.Status = receipt.StatusFinal
+		return m.checkReceipt(&block.Operation{From: lookup.Key.From, ID: lookup.Key.ID}, answer, false)
 	case answer.Status == receipt.StatusUnknown:
 	case answer.Status == receipt.StatusRefused:
 		return errors.New("a lookup cannot be refused")

@@ -605,6 +605,8 @@ type Receipt struct {
 	Account *uint64 `protobuf:"varint,11,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Set in a lookup of a hold whose ending is final: KIND_CAPTURE, KIND_VOID or KIND_EXPIRE_HOLD.
 	HoldEnding *Kind `protobuf:"varint,12,opt,name=hold_ending,json=holdEnding,proto3,enum=pollard.v1.Kind,oneof" json:"hold_ending,omitempty"`
+	// Set only in a lookup with allow_unknown_hold_ending: the hold was placed, and may have ended since.
+	HoldEndingUnknown *bool `protobuf:"varint,14,opt,name=hold_ending_unknown,json=holdEndingUnknown,proto3,oneof" json:"hold_ending_unknown,omitempty"`
 	// For STATUS_REJECTED: a height at which a read shows the cause. It is at least every height that was final before the
 	// request. It equals height unless another shard could remove the cause, as a credit does. Before cluster version 5, a
 	// rejection with such a cause has none.
@@ -740,6 +742,13 @@ func (x *Receipt) GetHoldEnding() Kind {
 		return *x.HoldEnding
 	}
 	return Kind_KIND_TRANSFER
+}
+
+func (x *Receipt) GetHoldEndingUnknown() bool {
+	if x != nil && x.HoldEndingUnknown != nil {
+		return *x.HoldEndingUnknown
+	}
+	return false
 }
 
 func (x *Receipt) GetAsOfHeight() uint64 {
@@ -1317,9 +1326,12 @@ type GetTransfersRequest struct {
 	// From 1 to 8,192 elements.
 	Keys []*TransferKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Leaves transfer, refunded_amount and caller out of the receipts, which makes polling cheaper.
-	StatusOnly    bool `protobuf:"varint,2,opt,name=status_only,json=statusOnly,proto3" json:"status_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StatusOnly bool `protobuf:"varint,2,opt,name=status_only,json=statusOnly,proto3" json:"status_only,omitempty"`
+	// Without an ordering majority, a node cannot tell that a hold is still open. Its receipt is then STATUS_UNKNOWN or,
+	// with this field and from cluster version 5 on, STATUS_FINAL with hold_ending_unknown.
+	AllowUnknownHoldEnding bool `protobuf:"varint,3,opt,name=allow_unknown_hold_ending,json=allowUnknownHoldEnding,proto3" json:"allow_unknown_hold_ending,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetTransfersRequest) Reset() {
@@ -1366,12 +1378,18 @@ func (x *GetTransfersRequest) GetStatusOnly() bool {
 	return false
 }
 
+func (x *GetTransfersRequest) GetAllowUnknownHoldEnding() bool {
+	if x != nil {
+		return x.AllowUnknownHoldEnding
+	}
+	return false
+}
+
 type GetTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
 	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// Set if a receipt shows the ending of a hold or a refund: a height that includes those. Before cluster version 4
-	// and without an ordering majority, it is the newest height that the node has seen.
+	// Set if a receipt shows the ending of a hold or a refund: a height that includes those.
 	Height        *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1458,7 +1476,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\vTransferKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe5\x05\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb2\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12*\n" +
@@ -1473,18 +1491,20 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	" \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\aaccount\x18\v \x01(\x04H\x00R\aaccount\x88\x01\x01\x126\n" +
 	"\vhold_ending\x18\f \x01(\x0e2\x10.pollard.v1.KindH\x01R\n" +
-	"holdEnding\x88\x01\x01\x12%\n" +
-	"\fas_of_height\x18\r \x01(\x04H\x02R\n" +
+	"holdEnding\x88\x01\x01\x123\n" +
+	"\x13hold_ending_unknown\x18\x0e \x01(\bH\x02R\x11holdEndingUnknown\x88\x01\x01\x12%\n" +
+	"\fas_of_height\x18\r \x01(\x04H\x03R\n" +
 	"asOfHeight\x88\x01\x01\x120\n" +
 	"\btransfer\x18\x14 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12,\n" +
-	"\x0frefunded_amount\x18\x15 \x01(\x04H\x03R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
-	"\x06caller\x18\x16 \x01(\tH\x04R\x06caller\x88\x01\x01\x121\n" +
+	"\x0frefunded_amount\x18\x15 \x01(\x04H\x04R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
+	"\x06caller\x18\x16 \x01(\tH\x05R\x06caller\x88\x01\x01\x121\n" +
 	"\x06limits\x18\x17 \x01(\v2\x19.pollard.v1.ChangedLimitsR\x06limits\x12&\n" +
-	"\faccount_code\x18\x18 \x01(\rH\x05R\vaccountCode\x88\x01\x01\x12\x19\n" +
-	"\x05cause\x18\x19 \x01(\rH\x06R\x05cause\x88\x01\x01B\n" +
+	"\faccount_code\x18\x18 \x01(\rH\x06R\vaccountCode\x88\x01\x01\x12\x19\n" +
+	"\x05cause\x18\x19 \x01(\rH\aR\x05cause\x88\x01\x01B\n" +
 	"\n" +
 	"\b_accountB\x0e\n" +
-	"\f_hold_endingB\x0f\n" +
+	"\f_hold_endingB\x16\n" +
+	"\x14_hold_ending_unknownB\x0f\n" +
 	"\r_as_of_heightB\x12\n" +
 	"\x10_refunded_amountB\t\n" +
 	"\a_callerB\x0f\n" +
@@ -1534,11 +1554,12 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x17.pollard.v1.TransferKeyR\x04keys\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
 	"\x17CancelTransfersResponse\x12/\n" +
-	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"c\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"\x9e\x01\n" +
 	"\x13GetTransfersRequest\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.pollard.v1.TransferKeyR\x04keys\x12\x1f\n" +
 	"\vstatus_only\x18\x02 \x01(\bR\n" +
-	"statusOnly\"o\n" +
+	"statusOnly\x129\n" +
+	"\x19allow_unknown_hold_ending\x18\x03 \x01(\bR\x16allowUnknownHoldEnding\"o\n" +
 	"\x14GetTransfersResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +

@@ -356,6 +356,16 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.HoldEndingUnknown != nil {
+		i--
+		if *m.HoldEndingUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AsOfHeight != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AsOfHeight))
 		i--
@@ -866,6 +876,16 @@ func (m *GetTransfersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowUnknownHoldEnding {
+		i--
+		if m.AllowUnknownHoldEnding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.StatusOnly {
 		i--
 		if m.StatusOnly {
@@ -1095,6 +1115,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.AsOfHeight != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AsOfHeight))
 	}
+	if m.HoldEndingUnknown != nil {
+		n += 2
+	}
 	if m.Transfer != nil {
 		l = m.Transfer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1284,6 +1307,9 @@ func (m *GetTransfersRequest) SizeVT() (n int) {
 		}
 	}
 	if m.StatusOnly {
+		n += 2
+	}
+	if m.AllowUnknownHoldEnding {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2313,6 +2339,27 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AsOfHeight = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldEndingUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HoldEndingUnknown = &b
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transfer", wireType)
@@ -3541,6 +3588,26 @@ func (m *GetTransfersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StatusOnly = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnknownHoldEnding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowUnknownHoldEnding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,9 +18,9 @@ import (
 // transfersCall is a call of GetTransfers in progress. Each step starts the next.
 type transfersCall struct {
 	*Service
-	ctx          context.Context
-	isStatusOnly bool
-	done         func(*pollardv1.GetTransfersResponse, error)
+	ctx     context.Context
+	request *pollardv1.GetTransfersRequest
+	done    func(*pollardv1.GetTransfersResponse, error)
 
 	batch    convert.Batch
 	response pollardv1.GetTransfersResponse
@@ -35,7 +35,7 @@ func (s *Service) StartGetTransfers(ctx context.Context, request *pollardv1.GetT
 		done(nil, err)
 		return
 	}
-	c := &transfersCall{Service: s, ctx: ctx, isStatusOnly: request.GetStatusOnly(), done: done}
+	c := &transfersCall{Service: s, ctx: ctx, request: request, done: done}
 	c.batch, _ = convert.ParseBatch(s.ledger.ShardCount, keys, newKeyParser(auth.GetCaller(ctx)), len(keys), nil)
 	lookups := make([]receipt.Lookup, len(c.batch.Keys))
 	for position, index := range c.batch.Indexes {
@@ -51,11 +51,22 @@ func (s *Service) StartGetTransfers(ctx context.Context, request *pollardv1.GetT
 }
 
 func (c *transfersCall) handleAnswers(answers []receipt.Receipt) {
-	c.response.Receipts = c.batch.MergeReceipts(answers)
-	for index := range answers {
-		c.laterHeight = max(c.laterHeight, answers[index].HoldEndingHeight)
+	var unknownEndings []uint32
+	for position := range answers {
+		switch answer := &answers[position]; {
+		case !answer.IsHoldWithUnknownEnding():
+			c.laterHeight = max(c.laterHeight, answer.HoldEndingHeight)
+		case c.request.GetAllowUnknownHoldEnding():
+			answer.Status, unknownEndings = receipt.StatusFinal, append(unknownEndings, c.batch.Indexes[position])
+		default:
+			*answer = receipt.Receipt{Status: receipt.StatusUnknown, Shard: answer.Shard}
+		}
 	}
-	if c.isStatusOnly {
+	c.response.Receipts = c.batch.MergeReceipts(answers)
+	for _, index := range unknownEndings {
+		c.response.Receipts[index].HoldEndingUnknown = new(true)
+	}
+	if c.request.GetStatusOnly() {
 		c.finish()
 	} else {
 		c.readDetails(answers)

@@ -136,6 +136,10 @@ func NewRefused(shard block.ShardID, refusal Refusal) Receipt {
 	return refused
 }
 
+// IsHoldWithUnknownEnding reports whether r is a lookup's answer about a final hold that may have ended. Such a receipt is
+// that of the hold with StatusUnknown, so that no reader takes the hold for open.
+func (r *Receipt) IsHoldWithUnknownEnding() bool { return r.Status == StatusUnknown && r.Height != 0 }
+
 // MarkOrdered turns a pending receipt into the outcome of its block, which was ordered at height.
 func (r *Receipt) MarkOrdered(height block.Height) {
 	r.Status, r.Height = StatusFinal, height

@@ -133,6 +133,7 @@ func New(options Options) (*Client, error) {
 		queries:       map[uint64]*query{},
 		statusPolls:   map[uint64]*statusPoll{},
 	}
+	c.reads.pacer.IntervalPerCall = ReadIntervalPerCall
 	c.suspends.readSuspendedTime = options.ReadSuspendedTime
 	c.suspends.coveredTime.Store(int64(c.suspends.getLag()))
 	c.proposer = &proposer{

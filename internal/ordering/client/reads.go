@@ -21,6 +21,8 @@ const (
 	maxReadRounds = 4
 	// maxRoundInterval is the longest wait of a call for others that may share its round.
 	maxRoundInterval = 2 * time.Millisecond
+	// ReadIntervalPerCall limits the wait of a read for each other one that it expects. It is half the CPU time of a round.
+	ReadIntervalPerCall = 200 * time.Microsecond
 )
 
 var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height for %v or longer", ErrUnavailable, requestTimeout)

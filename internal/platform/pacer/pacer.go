@@ -10,6 +10,10 @@ import "time"
 
 // Pacer performs no I/O and reads no clock. Its zero value is ready, and it is not safe for concurrent use.
 type Pacer struct {
+	// IntervalPerCall, if not 0, limits the interval by the number of calls that it waits for. Those may never come, if their
+	// callers turn to another node. Independent arrivals then reach maxInterval only if they are closer together than this.
+	IntervalPerCall time.Duration
+
 	// openCount includes queuedCount. peakCount is its maximum since batchTime, and expectedCount the previous peakCount.
 	queuedCount, openCount, peakCount, expectedCount int
 	batchTime                                        time.Time
@@ -29,6 +33,9 @@ func (p *Pacer) FinishCall() { p.openCount-- }
 func (p *Pacer) GetDelay(now time.Time, maxInterval time.Duration) time.Duration {
 	if p.queuedCount >= p.expectedCount {
 		return 0
+	}
+	if p.IntervalPerCall != 0 {
+		maxInterval = min(maxInterval, time.Duration(p.expectedCount)*p.IntervalPerCall)
 	}
 	return max(maxInterval-now.Sub(p.batchTime), 0)
 }

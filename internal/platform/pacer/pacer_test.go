@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-const testInterval = 4 * time.Millisecond
+const testInterval, intervalPerCall = 4 * time.Millisecond, 200 * time.Microsecond
 
 func TestCallersThatWaitForTheirAnswersAreNotDelayed(t *testing.T) {
 	for _, callerCount := range []int{1, 2, 50} {
-		var p Pacer
+		p := Pacer{IntervalPerCall: intervalPerCall}
 		now := time.Unix(1, 0)
 		for batch := range 10 {
 			for range callerCount {
@@ -28,7 +28,7 @@ func TestCallersThatWaitForTheirAnswersAreNotDelayed(t *testing.T) {
 
 func TestIndependentArrivalsReachTheInterval(t *testing.T) {
 	const arrivalInterval, batchSteps, callCount = 25 * time.Microsecond, 8, 40_000
-	var p Pacer
+	p := Pacer{IntervalPerCall: intervalPerCall}
 	var batchCount, queuedCount int
 	var batchTime time.Time
 	finishCounts := make(map[int]int)
@@ -49,5 +49,19 @@ func TestIndependentArrivalsReachTheInterval(t *testing.T) {
 	}
 	if limit := int(callCount*arrivalInterval/testInterval) * 5 / 4; batchCount > limit {
 		t.Errorf("%d calls took %d batches, expected at most %d", callCount, batchCount, limit)
+	}
+}
+
+func TestWaitForFewCallsIsShort(t *testing.T) {
+	p := Pacer{IntervalPerCall: intervalPerCall}
+	now := time.Unix(1, 0)
+	p.QueueCall()
+	p.QueueCall()
+	p.StartBatch(now)
+	p.FinishCall()
+	p.FinishCall()
+	p.QueueCall()
+	if delay := p.GetDelay(now, testInterval); delay != 2*intervalPerCall {
+		t.Errorf("the wait for a second call is %v, expected %v", delay, 2*intervalPerCall)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -122,6 +123,7 @@ func (h *callHeader) getContextError() error {
 func New(loop eventloop.Loop, shards Shards, chain Chain, shardCount int) *Reader {
 	r := &Reader{loop: loop, shards: shards, chain: chain, shardCount: shardCount}
 	r.paced.reader, r.paced.computeInterval = r, r.computeBatchInterval
+	r.paced.pacer.IntervalPerCall = client.ReadIntervalPerCall
 	r.immediate.reader, r.immediate.computeInterval = r, func() time.Duration { return 0 }
 	r.createMergers()
 	return r

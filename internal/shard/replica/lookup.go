@@ -5,6 +5,8 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -21,6 +23,9 @@ type lookupRequest struct {
 	// updates are not yet sent.
 	updates     []receipt.Update
 	branchCount int
+	// coldItems wait for their turn to read the location.
+	coldItems         []lookupItem
+	isReadingLocation bool
 }
 
 // lookupItem is the lookup at index of a request, with what is known about it.
@@ -44,7 +49,7 @@ func (r *reader) handleLookupRequest(from string, message *wire.LookupRequest) {
 		updates: make([]receipt.Update, 0, len(lookups)), branchCount: 1,
 	}
 	if items := request.readMemory(lookups); len(items) > 0 {
-		request.readStore(items, false)
+		request.readStore(items)
 	}
 	request.finishBranch()
 }
@@ -67,54 +72,78 @@ func (l *lookupRequest) readMemory(lookups []receipt.Lookup) (others []lookupIte
 	return others
 }
 
-// readStore starts a branch that reads one slice of items after another from the same opening of the store.
-func (l *lookupRequest) readStore(items []lookupItem, isCold bool) {
+// readStore starts a branch that reads the local files for the first slice of items, and then starts one for the rest.
+func (l *lookupRequest) readStore(items []lookupItem) {
+	count := min(len(items), lookupSliceKeys)
+	l.readSlice(items[:count], false, func(isRead bool) {
+		if isRead && count < len(items) {
+			l.readStore(items[count:])
+		}
+	})
+}
+
+// maybeReadLocation is readStore for coldItems. One slice at a time bounds the goroutines of a lookup, and one that times out
+// has the answers that were read by then.
+func (l *lookupRequest) maybeReadLocation() {
+	if l.isReadingLocation || len(l.coldItems) == 0 {
+		return
+	}
+	count := min(len(l.coldItems), lookupSliceKeys)
+	slice := l.coldItems[:count]
+	l.coldItems, l.isReadingLocation = l.coldItems[count:], true
+	l.readSlice(slice, true, func(isRead bool) {
+		l.isReadingLocation = false
+		if isRead {
+			l.maybeReadLocation()
+		}
+	})
+}
+
+// readSlice starts a branch that reads items off the loop, and calls next before it ends.
+func (l *lookupRequest) readSlice(items []lookupItem, isCold bool, next func(isRead bool)) {
 	l.branchCount++
 	r, storeID := l.reader, l.reader.storage.id
-	var readFrom func(first int)
-	readFrom = func(first int) {
-		end := min(len(items), first+lookupSliceKeys)
-		read := func(source *store.Store) error { return readOutcomes(source, r.env.Shard, items[first:end], isCold) }
-		done := func(err error) {
-			switch isRead := (err == nil || errors.Is(err, store.ErrUnavailable)) && r.storage.id == storeID; {
-			case !isRead:
-				l.finishBranch()
-			case end < len(items):
-				readFrom(end)
-			default:
-				l.handleOutcomes(items, isCold)
-				l.finishBranch()
-			}
+	read := func(source *store.Store) error { return readOutcomes(source, r.env.Shard, items, isCold) }
+	done := func(err error) {
+		isRead := (err == nil || errors.Is(err, store.ErrUnavailable)) && r.storage.id == storeID
+		if isRead {
+			l.handleOutcomes(items, isCold)
 		}
-		if isCold {
-			r.startColdRead(l.readRequest, pointReads, read, done)
-		} else {
-			r.startRead(l.readRequest, pointReads.local, pointReads.timeout, read, done)
-		}
+		next(isRead)
+		l.finishBranch()
 	}
-	readFrom(0)
+	if isCold {
+		r.startColdRead(l.readRequest, pointReads, read, done)
+	} else {
+		r.startRead(l.readRequest, pointReads.local, pointReads.timeout, read, done)
+	}
 }
 
 // handleOutcomes answers what it can of items, which the store has just been asked about, and starts branches for the rest.
 func (l *lookupRequest) handleOutcomes(items []lookupItem, isCold bool) {
-	var cold, unconfirmed []lookupItem
+	var unconfirmed []lookupItem
 	for index := range items {
 		item := &items[index]
 		answer, isStored := item.stored.receipt, item.stored.receipt != receipt.Receipt{}
 		switch {
+		case item.stored.isUnavailable && isCold:
 		case item.stored.isUnavailable:
-			cold = append(cold, *item)
-		case item.unordered == nil && (!isStored || item.stored.isHold && answer.HoldEnding == 0):
+			l.coldItems = append(l.coldItems, *item)
+		case item.unordered == nil && !isStored:
 			unconfirmed = append(unconfirmed, *item)
+		case item.unordered == nil && item.stored.isHold && answer.HoldEnding == 0:
+			unconfirmed = append(unconfirmed, *item)
+			if l.message.GetAcceptsPartialReplies() && chain.GetActiveVersion(l.reader.env.view.Config) >= version.V5 {
+				answer.Status = receipt.StatusUnknown // See IsHoldWithUnknownEnding.
+				l.updates = append(l.updates, receipt.Update{Index: item.index, Receipt: answer})
+			}
 		case isStored:
 			l.updates = append(l.updates, receipt.Update{Index: item.index, Receipt: answer})
 		default:
 			l.updates = append(l.updates, receipt.Update{Index: item.index, Receipt: *item.unordered})
 		}
 	}
-	if len(cold) > 0 && !isCold {
-		l.readStore(cold, true)
-	}
+	l.maybeReadLocation()
 	if len(unconfirmed) > 0 && l.reader.tenure.current != nil {
 		l.askLeader(unconfirmed)
 	}
@@ -133,7 +162,7 @@ func (l *lookupRequest) askLeader(items []lookupItem) {
 			}
 			r.env.Loop.RecordWork(len(items))
 			// The store is read afterwards, so it has every block that has left the leader by now.
-			l.readStore(items, false)
+			l.readStore(items)
 		}
 		l.finishBranch()
 	})

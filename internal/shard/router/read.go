@@ -115,19 +115,23 @@ func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done fu
 		attemptIndexes = append(attemptIndexes, indexes)
 		current.workTime = min(time.Duration(len(open))*lookupKeyTime, options.Timeout/minAttemptsPerTimeout)
 		return &wire.LookupRequest{
-			Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(open), Caller: options.Caller, AcceptsPartialReplies: options.OnProgress != nil,
+			Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(open), Caller: options.Caller, AcceptsPartialReplies: true,
 		}
 	}
 	current.accept = func(next reply) bool {
 		indexes := attemptIndexes[slices.IndexFunc(current.attempts, func(other attempt) bool { return other.id == next.id })]
 		known := next.updates[:0]
 		for _, update := range next.updates {
-			if update.Index >= len(indexes) || receipts[indexes[update.Index]].Status.IsOrdered() || isOpen(update.Receipt) {
+			if update.Index >= len(indexes) {
 				continue
 			}
-			index := indexes[update.Index]
-			receipts[index] = r.applySeal(lookups[index], update.Receipt)
-			known = append(known, receipt.Update{Index: index, Receipt: receipts[index]})
+			switch index := indexes[update.Index]; {
+			case update.IsHoldWithUnknownEnding() && isOpen(receipts[index]):
+				receipts[index] = update.Receipt
+			case !isOpen(update.Receipt) && !receipts[index].Status.IsOrdered():
+				receipts[index] = r.applySeal(lookups[index], update.Receipt)
+				known = append(known, receipt.Update{Index: index, Receipt: receipts[index]})
+			}
 		}
 		isComplete := !slices.ContainsFunc(receipts, isOpen)
 		if !isComplete && len(known) > 0 && options.OnProgress != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/shard/query"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func checkFinal(answer receipt.Receipt) error {
@@ -39,7 +38,9 @@ func TestOpenHoldIsFoundWithoutAnOrderingMajority(t *testing.T) {
 		var answers []receipt.Receipt
 		s.lookUp(leader, []*attempt{hold}, func(found []receipt.Receipt) { answers = found })
 		s.runUntil(time.Minute, func() bool { return answers != nil })
-		knownbug.ExpectFailure(t, "the status is unknown", checkFinal(answers[0]))
+		if !answers[0].IsHoldWithUnknownEnding() || answers[0].Height != answer.Height {
+			s.failf("the lookup returned %+v, expected a hold of height %d with an unknown ending", answers[0], answer.Height)
+		}
 	})
 }
 
