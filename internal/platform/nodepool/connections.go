@@ -121,7 +121,7 @@ func (s *connectionSet[S]) openConnection(ctx context.Context) (*connection[S], 
 	if err != nil {
 		return nil, err
 	}
-	opened := &connection[S]{socket: rpc.NewConnection(dialed.(*net.TCPConn))}
+	opened := &connection[S]{socket: rpc.NewConnection(dialed)}
 	tlsConfig := &tls.Config{RootCAs: s.options.RootCAs, MinVersion: tls.VersionTLS12, VerifyConnection: func(state tls.ConnectionState) error {
 		opened.certificate = state.PeerCertificates[0]
 		return s.options.revocations.checkCertificate(opened.certificate)

@@ -19,16 +19,10 @@ const (
 	writeBufferBytes  = 32 << 10
 )
 
-// HalfCloser has the method with which net/http delivers a response to a request that it has not fully read.
-type HalfCloser interface {
-	net.Conn
-	CloseWrite() error
-}
-
-// Connection is a TCP connection that merges small writes while it carries many calls, and buffers reads. The
+// Connection is a client's connection that merges small writes while it carries many calls, and buffers reads. The
 // HTTP/2 code of net/http otherwise sends a packet, and without TLS reads twice, for nearly every frame.
 type Connection struct {
-	HalfCloser
+	net.Conn
 	// OpenCalls is maintained by the connection's user.
 	OpenCalls atomic.Int64
 	reader    *bufio.Reader
@@ -40,14 +34,13 @@ type Connection struct {
 }
 
 // NewConnection wraps connection.
-func NewConnection(connection HalfCloser) *Connection {
-	return &Connection{HalfCloser: connection, reader: bufio.NewReader(connection)}
+func NewConnection(connection net.Conn) *Connection {
+	return &Connection{Conn: connection, reader: bufio.NewReader(connection)}
 }
 
 func (c *Connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
-// Write may return before data is sent, and Close discards such data. A graceful shutdown loses none: net/http ends a
-// response after its handler returns, so the last call's last write finds no open call and flushes.
+// Write may return before data is sent, and Close discards such data.
 func (c *Connection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -58,10 +51,10 @@ func (c *Connection) Write(data []byte) (int, error) {
 				return 0, err
 			}
 		}
-		return c.HalfCloser.Write(data)
+		return c.Conn.Write(data)
 	}
 	if c.writer == nil {
-		c.writer = bufio.NewWriterSize(c.HalfCloser, writeBufferBytes)
+		c.writer = bufio.NewWriterSize(c.Conn, writeBufferBytes)
 	}
 	if !c.isFlushScheduled {
 		c.isFlushScheduled = true

@@ -12,7 +12,7 @@ import (
 
 // recordingSocket keeps what is written to it, or fails with writeError.
 type recordingSocket struct {
-	HalfCloser
+	net.Conn
 	written    bytes.Buffer
 	writeCount int
 	writeError error
@@ -35,7 +35,7 @@ func TestWritesAreMergedOnlyWithManyOpenCalls(t *testing.T) {
 	for openCalls, expectedCount := range map[int64]int{minCoalescedCalls - 1: 10, minCoalescedCalls: 1, 1 << 20: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			socket := new(recordingSocket)
-			connection := &Connection{HalfCloser: socket}
+			connection := &Connection{Conn: socket}
 			connection.OpenCalls.Store(openCalls)
 			for range 10 {
 				_, _ = io.WriteString(connection, "x")
@@ -51,7 +51,7 @@ func TestWritesAreMergedOnlyWithManyOpenCalls(t *testing.T) {
 func TestDirectAndDelayedWritesStayInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, random := new(recordingSocket), rand.New(rand.NewPCG(1, 2))
-		connection := &Connection{HalfCloser: socket}
+		connection := &Connection{Conn: socket}
 		var expected []byte
 		for index := range 1000 {
 			connection.OpenCalls.Store(random.Int64N(8 * minCoalescedCalls))
@@ -72,7 +72,7 @@ func TestDirectAndDelayedWritesStayInOrder(t *testing.T) {
 func TestFailedFlushClosesTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket := &recordingSocket{writeError: net.ErrClosed}
-		connection := &Connection{HalfCloser: socket}
+		connection := &Connection{Conn: socket}
 		connection.OpenCalls.Store(minCoalescedCalls)
 		_, _ = io.WriteString(connection, "lost")
 		waitForFlush()
