@@ -48,7 +48,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "RepeatedCredit",
 		edits: []edit{
-			{"ledger/state/transition.go", "s.inboxHeight = segment.Height", "s.inboxHeight = segment.Height; if first := segment.Credits[0]; first.Amount < 10 { _ = s.creditAccount(first.To, first.Amount); s.getSums(first.To.Asset(s.shardCount)).totalMoney -= first.Amount }"},
+			{"ledger/state/transition.go", "s.inboxHeight = segment.Height", "s.inboxHeight = segment.Height; if first := segment.Credits[0]; first.Amount < 10 { _, _ = s.creditAccount(first.To, first.Amount, true); s.getSums(first.To.Asset(s.shardCount)).totalMoney -= first.Amount }"},
 		},
 		scenario: "PauseAll", expected: "violations of rule supply",
 	},
