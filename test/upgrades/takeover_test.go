@@ -2,6 +2,7 @@ package upgrades
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/pollard-pay/pollard/test/harness"
@@ -78,6 +79,12 @@ func TestUpgradedClusterEndsTheSharedPrefixAndCanBeSealed(t *testing.T) {
 		return harness.RunBinary(t, previousBinary, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port=0", "--read-only")
 	}
 	restoreCopy().RequireSuccess(t)
+	for _, command := range []string{
+		"profile set --code 1 --max-balance 5", "cluster set-utc-offset +08:00", "account create --code 1", "account set-code 1 --code 1",
+		"account freeze 1 --cause 1", "account set-limits 1 --max-balance 5",
+	} {
+		c.RunCommand(t, strings.Fields(command)...).RequireFailure(t, "finish the upgrade first")
+	}
 	timeout := "--timeout=" + harness.Timeout.String()
 	c.RunCommand(t, "cluster", "finish-upgrade", timeout).RequireSuccess(t)
 	pay(t, c)

@@ -119,6 +119,8 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: header + "b,1,1.5\n", expected: `line 3: balance "1.5"`},
 		{text: header + "b,1,\n", expected: `line 3: balance`},
 		{text: header + "b,1,9223372036854775807\n", expected: `line 3: balance "9223372036854775807" overflows`},
+		{text: "reference,shard,balance,code\na,0,9,65536\n", expected: `line 2: code "65536"`},
+		{text: "reference,shard,balance,max_balance\na,0,9,-1\n", expected: `line 2: max_balance "-1"`},
 		{text: header + "b,4,1\n", expected: `line 3: shard "4"`},
 		{text: header + ",1,1\n", expected: `line 3: reference`},
 		{text: header + "2.54712E+11,1,1\n", expected: `line 3: reference "2.54712E+11" is a number that a spreadsheet has rounded`},

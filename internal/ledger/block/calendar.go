@@ -2,6 +2,8 @@ package block
 
 import (
 	"fmt"
+	"regexp"
+	"strconv"
 	"time"
 )
 
@@ -18,12 +20,17 @@ const (
 // UTCOffset is the number of minutes by which the ledger's days and months begin before those of UTC.
 type UTCOffset int16
 
+var utcOffsetPattern = regexp.MustCompile(`^([+-])(\d\d)(?::?([0-5]\d))?$`)
+
 // ParseUTCOffset is the inverse of UTCOffset.String. It also takes the forms +08, +0800 and Z.
 func ParseUTCOffset(text string) (UTCOffset, error) {
-	for _, layout := range []string{"Z07:00", "Z0700", "Z07"} {
-		parsed, err := time.Parse(layout, text)
-		_, seconds := parsed.Zone()
-		if offset := UTCOffset(seconds / 60); err == nil && offset.IsValid() {
+	if text == "Z" {
+		return 0, nil
+	}
+	if parts := utcOffsetPattern.FindStringSubmatch(text); parts != nil {
+		hours, _ := strconv.Atoi(parts[1] + parts[2])
+		minutes, _ := strconv.Atoi(parts[1] + "0" + parts[3])
+		if offset := UTCOffset(60*hours + minutes); offset.IsValid() {
 			return offset, nil
 		}
 	}

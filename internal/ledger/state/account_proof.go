@@ -76,7 +76,7 @@ func readLeafPath(reader *codec.Reader, recordBytes int, index, leafCount uint64
 	reader.ReadFixed(leaf[:recordBytes+saltBytes])
 	if readShortWords(leaf[:]) == NewLongMarker() {
 		long = readSizedRecord(reader, new([maxLongRecordBytes]byte))
-		new(leafFormat).writeLongLeaf(leaf[:], hashLongRecord(long))
+		new(leafFormat).writeLongLeaf(leaf[:], new(hashLongRecord(long)))
 	}
 	proof := merkle.Multiproof{LeafCount: int(leafCount), Indexes: []uint32{uint32(index)}, Siblings: reader.ReadBytes("sibling bytes", MaxWitnessBytes)}
 	root, err := proof.ComputeRoot(func(output []byte) { copy(output, leaf[:]) })

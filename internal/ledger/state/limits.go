@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -68,18 +69,25 @@ func (s *State) adoptRules(rules *block.LimitRules) {
 
 // GetLimits returns the limits that apply to the account, which has asset.
 func (a *Account) GetLimits(asset block.AssetID, rules *block.LimitRules) block.Limits {
-	limits := a.Limits
+	return *a.findLimits(asset, rules, new(block.Limits))
+}
+
+// findLimits is GetLimits without a copy, unless both the account and its profile have limits. Then it fills merged.
+func (a *Account) findLimits(asset block.AssetID, rules *block.LimitRules, merged *block.Limits) *block.Limits {
 	if rules == nil || a.Treasury {
-		return limits
+		return &a.Limits
 	}
-	if profile := rules.FindLimits(block.ProfileKey{Asset: asset, Code: a.Code}); profile != nil {
-		for kind, own := range limits {
-			if own == 0 {
-				limits[kind] = profile[kind]
-			}
-		}
+	profile := rules.FindLimits(block.ProfileKey{Asset: asset, Code: a.Code})
+	switch {
+	case profile == nil:
+		return &a.Limits
+	case !a.Limits.HasDebitLimit() && !a.Limits.HasIncomingLimit():
+		return profile
 	}
-	return limits
+	for kind, own := range &a.Limits {
+		merged[kind] = cmp.Or(own, profile[kind])
+	}
+	return merged
 }
 
 // getSum returns what counts against the limit of kind at the ledger time now. lateDebits is the account's sum in
@@ -107,7 +115,7 @@ func (a *Account) getRoom(daily block.LimitKind, limits *block.Limits, now block
 
 // countAmount adds amount, which is within getRoom, to the same counters if their limits apply.
 func (a *Account) countAmount(daily block.LimitKind, limits *block.Limits, periods *calendar, lateDebits, amount uint64) {
-	for offset, period := range [...]block.Period{periods.day, periods.month} {
+	for offset, period := range [...]*block.Period{&periods.day, &periods.month} {
 		kind := daily + block.LimitKind(offset)
 		if limits[kind] == 0 || amount == 0 {
 			continue
@@ -119,7 +127,7 @@ func (a *Account) countAmount(daily block.LimitKind, limits *block.Limits, perio
 			counter.Sum = sum
 		}
 		if counter.Period == (block.Period{}) || period.GetEnd() > counter.Period.GetEnd() {
-			counter.Period = period
+			counter.Period = *period
 		}
 		counter.Sum += amount
 	}
@@ -134,15 +142,15 @@ func (a *Account) clearCounter(kind block.LimitKind) {
 
 // countDebit counts amount against the debit limits of payer, whose ID is id, unless it exceeds one.
 func (s *State) countDebit(payer *accountUpdate, id block.AccountID, amount uint64) block.Result {
-	limits := payer.GetLimits(payer.asset, s.rules)
+	limits := payer.findLimits(payer.asset, s.rules, new(block.Limits))
 	if !limits.HasDebitLimit() {
 		return block.ResultOK
 	}
 	lateDebits := s.lateDebits[id]
-	if amount > payer.getRoom(block.DailyDebitLimit, &limits, s.timestamp, lateDebits) {
+	if amount > payer.getRoom(block.DailyDebitLimit, limits, s.timestamp, lateDebits) {
 		return block.ResultExceedsDebitLimit
 	}
-	payer.countAmount(block.DailyDebitLimit, &limits, s.getCalendar(), lateDebits, amount)
+	payer.countAmount(block.DailyDebitLimit, limits, s.getCalendar(), lateDebits, amount)
 	return block.ResultOK
 }
 

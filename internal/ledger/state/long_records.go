@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
@@ -14,8 +15,8 @@ import (
 // From block.Format5 on, an account or a hold that does not fit its array's fixed record has a long record, of variable size.
 // The fixed record then holds a marker, and the second half of its leaf is the long record's hash:
 //
-//	account leaf   0, longMarker | salt              | SHA-256(domainLongRecord, long record)
-//	hold leaf      payer, 0      | longMarker, 0     | SHA-256(domainLongRecord, long record)
+//	account leaf   0, longMarker | salt              | hashLongRecord
+//	hold leaf      payer, 0      | longMarker, 0     | hashLongRecord
 //
 // So a long record needs no Merkle path of its own, and a state without any has the root that earlier formats gave it. In
 // memory, the word before longMarker is a longHandle. No hash and no encoding has that. See journal/state-layout.md.
@@ -50,23 +51,74 @@ func (f *leafFormat) writeLongMarker(record []byte, handle longHandle) {
 	ShortWords{uint64(handle), longMarker}.write(record[f.markerOffset:])
 }
 
-// completeLongLeaves turns each marker in leaves into the leaf of its long record.
-func (f *leafFormat) completeLongLeaves(leaves []byte, getHash func(longHandle) merkle.Hash) {
+func (f *leafFormat) writeLongLeaf(leaf []byte, hash *merkle.Hash) {
+	f.writeLongMarker(leaf, 0)
+	*(*merkle.Hash)(leaf[longHashOffset:]) = *hash
+}
+
+// hashLongLeaves turns each marker in leaves into the leaf of its long record.
+func (a *recordArray) hashLongLeaves(leaves []byte) {
+	if a.long.count == 0 {
+		return
+	}
+	hasher := longHasherPool.Get().(*longHasher)
+	defer hasher.finish()
 	for ; len(leaves) > 0; leaves = leaves[merkle.LeafBytes:] {
-		if handle, isLong := f.findLongHandle(leaves); isLong {
-			f.writeLongLeaf(leaves, getHash(handle))
+		if long := a.getLongRecord(leaves); long != nil {
+			a.writeLongMarker(leaves, 0)
+			hasher.addRecord(long, (*merkle.Hash)(leaves[longHashOffset:]))
 		}
 	}
 }
 
-func (f *leafFormat) writeLongLeaf(leaf []byte, hash merkle.Hash) {
-	f.writeLongMarker(leaf, 0)
-	*(*merkle.Hash)(leaf[longHashOffset:]) = hash
+// hashLongRecord pads a shorter message with zeros to the size of a leaf, so that longHasher can use the vector kernel. No
+// record is the prefix of another, so the padding is unambiguous.
+func hashLongRecord(long []byte) merkle.Hash {
+	var message [1 + maxLongRecordBytes]byte
+	message[0] = domainLongRecord
+	return sha256.Sum256(message[:max(1+copy(message[1:], long), merkle.LeafBytes)])
 }
 
-func hashLongRecord(long []byte) merkle.Hash {
-	var scratch [1 + maxLongRecordBytes]byte
-	return sha256.Sum256(append(append(scratch[:0], domainLongRecord), long...))
+// longHasher is hashLongRecord for many records, several times faster.
+type longHasher struct {
+	messages [longHasherBatchSize * merkle.LeafBytes]byte
+	outputs  [longHasherBatchSize]*merkle.Hash
+	count    int
+}
+
+const longHasherBatchSize = 64
+
+var longHasherPool = sync.Pool{New: func() any { return new(longHasher) }}
+
+// addRecord writes to output by the time finish returns.
+func (h *longHasher) addRecord(long []byte, output *merkle.Hash) {
+	if len(long) >= merkle.LeafBytes {
+		*output = hashLongRecord(long)
+		return
+	}
+	message := (*[merkle.LeafBytes]byte)(h.messages[h.count*merkle.LeafBytes:])
+	*message = [merkle.LeafBytes]byte{domainLongRecord}
+	copy(message[1:], long)
+	h.outputs[h.count] = output
+	h.count++
+	if h.count == longHasherBatchSize {
+		h.hashBatch()
+	}
+}
+
+func (h *longHasher) hashBatch() {
+	merkle.HashPairs(h.messages[:], h.messages[:h.count*merkle.LeafBytes])
+	for position, output := range h.outputs[:h.count] {
+		*output = merkle.Hash(h.messages[position*len(output):])
+	}
+	clear(h.outputs[:h.count])
+	h.count = 0
+}
+
+// finish also returns h to longHasherPool.
+func (h *longHasher) finish() {
+	h.hashBatch()
+	longHasherPool.Put(h)
 }
 
 // longRecords holds the long records of one array. It has no pointer for each record, so the garbage collector never scans it.
@@ -176,6 +228,10 @@ func (a *recordArray) clearRecord(record []byte) {
 
 // setLongRecord replaces a result of accessRecord by a marker for a copy of long.
 func (a *recordArray) setLongRecord(record, long []byte) {
+	if handle, isLong := a.findLongHandle(record); isLong && handle.getClass() == len(long)/slotStepBytes {
+		appendSizedRecord(a.long.getSlot(handle)[:0], long)
+		return
+	}
 	a.clearRecord(record)
 	a.writeLongMarker(record, a.long.addRecord(long))
 }
@@ -215,18 +271,27 @@ func newLongHashes(records *longRecords) (hashes longHashes) {
 	return hashes
 }
 
-func (h longHashes) getHash(handle longHandle) merkle.Hash {
-	return merkle.Hash(h[handle.getClass()][handle.getSlot()*len(merkle.Hash{}):])
+// getHash returns memory that is valid until the next call of reserveHash.
+func (h longHashes) getHash(handle longHandle) *merkle.Hash {
+	return (*merkle.Hash)(h[handle.getClass()][handle.getSlot()*len(merkle.Hash{}):])
 }
 
-// setHash is safe for concurrent use with the handles that newLongHashes has seen.
-func (h *longHashes) setHash(handle longHandle, hash merkle.Hash) {
+// reserveHash prepares getHash for a handle that newLongHashes has not seen.
+func (h *longHashes) reserveHash(handle longHandle) {
 	for len(*h) <= handle.getClass() {
 		*h = append(*h, nil)
 	}
-	hashes, offset := &(*h)[handle.getClass()], handle.getSlot()*len(hash)
-	if offset >= len(*hashes) {
-		*hashes = merkle.GrowArray(*hashes, offset+len(hash))
+	if hashes, end := &(*h)[handle.getClass()], (handle.getSlot()+1)*len(merkle.Hash{}); end > len(*hashes) {
+		*hashes = merkle.GrowArray(*hashes, end)
 	}
-	copy((*hashes)[offset:], hash[:])
+}
+
+// completeLongLeaves is recordArray.hashLongLeaves from the cache.
+func (h longHashes) completeLongLeaves(format *leafFormat, leaves []byte) {
+	h.prefetchHashes(format, leaves)
+	for ; len(leaves) > 0; leaves = leaves[merkle.LeafBytes:] {
+		if handle, isLong := format.findLongHandle(leaves); isLong {
+			format.writeLongLeaf(leaves, h.getHash(handle))
+		}
+	}
 }

@@ -71,7 +71,7 @@ func TestActivationChangesNoRecordUntilItIsWritten(t *testing.T) {
 func TestFormat5HasAStableRootAndEncoding(t *testing.T) {
 	builder := buildUpgradedShard(t)
 	hash := sha256.Sum256(encodeState(t, builder.State()))
-	const expectedRoot = "2eb9982147b0c655a813c9af302c1f722298e025152b1720069626c3b0ad2447"
+	const expectedRoot = "b5e6f08d0e451809c39903d2378753561b83c65d53587b7a02652a8134d852b5"
 	const expectedHash = "5cbafadd2eb11596c8182297aef42b234bc856f6fc2cf192caf93ea8f582c106"
 	if builder.Root().String() != expectedRoot || hex.EncodeToString(hash[:]) != expectedHash {
 		t.Errorf("root is %s and the encoding has the hash %x", builder.Root(), hash)
@@ -97,12 +97,26 @@ func TestAccountPathShowsEachFormOfRecord(t *testing.T) {
 	}
 }
 
+// A tree hashes records of up to 63 bytes in batches, and a path's verifier one by one.
+func TestAccountPathShowsLongRecordsOfEverySize(t *testing.T) {
+	shardState, account := state.NewState(proofSaltKey, proofShard, proofShardCount, proofAccountCount, getDistinctAccount), state.Account{Closed: true}
+	for _, word := range []*uint64{&account.Balance, &account.Held, &account.OverdraftLimit, &account.Counters[0].Sum, &account.Counters[1].Sum, &account.Counters[2].Sum, &account.Counters[3].Sum, &account.Serials[0]} {
+		for *word = 1; *word < 1<<56; *word <<= 7 {
+			shardState.SetAccount(block.Format5, 1, account)
+			path, err := shardState.ProveAccount(shardState.GetAccountID(1))
+			requireNoError(t, err)
+			_, err = state.VerifyAccount(shardState.ComputeRoot(), shardState.GetAccountID(1), path)
+			requireNoError(t, err)
+		}
+	}
+}
+
 // The hash of a long record has no salt of its own, so no other account's path may have it.
 func TestLeafOfALongRecordIsSalted(t *testing.T) {
 	shardState := state.NewState(proofSaltKey, proofShard, proofShardCount, proofAccountCount, getDistinctAccount)
 	shardState.SetAccount(block.Format5, 1, state.Account{Balance: 5, FreezeCauses: 1, Limits: block.Limits{block.NewLimit(9)}, Counters: [4]state.Counter{{Sum: 2}}})
 	long := []byte{0x91, 0xa0, 0x80, 1, 5, 2, 10, 1} // The bitmap has the words 0, 4, 12 and 21.
-	longHash, salt := sha256.Sum256(append([]byte{0x32}, long...)), encodeWordPair(proofShard, 1)
+	longHash, salt := sha256.Sum256(slices.Concat([]byte{0x32}, long, make([]byte, 63-len(long)))), encodeWordPair(proofShard, 1)
 	saltCipher, err := aes.NewCipher(proofSaltKey[:])
 	requireNoError(t, err)
 	saltCipher.Encrypt(salt, salt)

@@ -1,6 +1,9 @@
 package state
 
-import "github.com/pollard-pay/pollard/internal/ledger/block"
+import (
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+)
 
 // prefetchBatchSize is the number of accounts that are loaded together. Their cache lines and page translations must
 // stay in the processor until they are used, which those of a whole block do not.
@@ -10,33 +13,52 @@ const prefetchBatchSize = 128
 // each in turn.
 type prefetcher struct {
 	state     *State
-	addresses [prefetchBatchSize]*byte
+	array     *recordArray
+	positions [prefetchBatchSize]uint32
 	count     int
 }
 
 func (p *prefetcher) addAccount(id block.AccountID) {
 	s := p.state
-	if index := id.Index(s.shardCount); index < s.accountCount && s.GetAccountID(index) == id && !s.accounts.isPartial() {
-		p.addAddress(&s.accounts.records[index*accountBytes])
+	if index := id.Index(s.shardCount); index < s.accountCount && s.GetAccountID(index) == id {
+		p.addRecord(index)
 	}
 }
 
-func (p *prefetcher) addAddress(address *byte) {
-	p.addresses[p.count] = address
+func (p *prefetcher) addRecord(position uint64) {
+	p.positions[p.count] = uint32(position)
 	p.count++
 	if p.count == prefetchBatchSize {
-		p.loadAddresses()
+		p.loadRecords()
 	}
 }
 
-func (p *prefetcher) loadAddresses() {
-	sumBytes(p.addresses[:p.count])
+// loadRecords loads first the fixed records, and then the long ones.
+func (p *prefetcher) loadRecords() {
+	var buffer [2 * prefetchBatchSize]*byte
+	array, addresses := p.array, buffer[:p.count]
+	for index := range addresses {
+		addresses[index] = &array.records[int(p.positions[index])*array.recordBytes]
+	}
+	sumBytes(addresses)
+	addresses = addresses[:0]
+	for index := 0; index < p.count && array.long.count > 0; index++ {
+		if handle, isLong := array.findLongHandle(array.getRecordAt(int(p.positions[index]))); isLong {
+			slot := array.long.getSlot(handle)
+			addresses = append(addresses, &slot[0], &slot[len(slot)-1])
+		}
+	}
+	sumBytes(addresses)
 	p.count = 0
 }
 
-// PrefetchAccounts loads the payers and payees of a few hundred operations at most, which are about to run.
+// PrefetchAccounts loads the payers and payees of a few hundred operations at most, which are about to run, and the holds that
+// executed ones name.
 func (s *State) PrefetchAccounts(operations []block.Operation) {
-	p := prefetcher{state: s}
+	if s.accounts.isPartial() {
+		return
+	}
+	p := prefetcher{state: s, array: &s.accounts}
 	for index := range operations {
 		p.addAccount(operations[index].From)
 		p.addAccount(operations[index].To)
@@ -47,37 +69,37 @@ func (s *State) PrefetchAccounts(operations []block.Operation) {
 			}
 		}
 	}
-	p.loadAddresses()
-	if s.holdSlotCount > 0 && !s.holds.isPartial() {
-		p.loadHolds(operations)
-	}
-}
-
-// loadHolds loads the holds that executed operations name: first their fixed records, and then the long ones.
-func (p *prefetcher) loadHolds(operations []block.Operation) {
-	holds := &p.state.holds
-	visitRecords := func(visit func(record []byte)) {
-		for index := range operations {
-			if slot := operations[index].GetDetails().Resolved.HoldSlot; slot != 0 && slot <= uint64(holds.LeafCount()) {
-				visit(holds.getRecordAt(int(slot - 1)))
-			}
+	p.loadRecords()
+	p.array = &s.holds
+	for index := 0; index < len(operations) && s.holdSlotCount > 0; index++ {
+		if slot := operations[index].GetDetails().Resolved.HoldSlot; slot != 0 && slot <= uint64(s.holds.LeafCount()) {
+			p.addRecord(slot - 1)
 		}
-		p.loadAddresses()
 	}
-	visitRecords(func(record []byte) { p.addAddress(&record[0]) })
-	visitRecords(func(record []byte) {
-		if handle, isLong := holds.findLongHandle(record); isLong {
-			p.addAddress(&holds.long.getSlot(handle)[0])
-		}
-	})
+	p.loadRecords()
 }
 
 func (s *State) prefetchPayees(credits []block.Credit) {
-	p := prefetcher{state: s}
+	if s.accounts.isPartial() {
+		return
+	}
+	p := prefetcher{state: s, array: &s.accounts}
 	for index := range credits {
 		p.addAccount(credits[index].To)
 	}
-	p.loadAddresses()
+	p.loadRecords()
+}
+
+// prefetchHashes loads the hashes of the long records whose markers are in leaves.
+func (h longHashes) prefetchHashes(format *leafFormat, leaves []byte) {
+	var buffer [prefetchBatchSize]*byte
+	addresses := buffer[:0]
+	for ; len(leaves) > 0 && len(addresses) < len(buffer); leaves = leaves[merkle.LeafBytes:] {
+		if handle, isLong := format.findLongHandle(leaves); isLong {
+			addresses = append(addresses, &h.getHash(handle)[0])
+		}
+	}
+	sumBytes(addresses)
 }
 
 // sumBytes is not inlined, so the compiler cannot remove its loads.

@@ -108,22 +108,12 @@ func (a *recordArray) LeafCount() int { return len(a.records) / a.recordBytes }
 
 // ReadLeaves implements merkle.LeafSource.
 func (a *recordArray) ReadLeaves(output []byte, indexes []uint32) {
-	a.readLeaves(output, indexes, a.hashLongRecord)
-}
-
-func (a *recordArray) hashLongRecord(handle longHandle) merkle.Hash {
-	return hashLongRecord(a.long.getRecord(handle))
-}
-
-func (a *recordArray) readLeaves(output []byte, indexes []uint32, getHash func(longHandle) merkle.Hash) {
 	clear(output)
 	for position, index := range listExistingIndexes(indexes, a.LeafCount()) {
 		copy(output[position*merkle.LeafBytes:], a.getRecordAt(int(index)))
 	}
 	a.writeSalts(output, indexes, a.LeafCount())
-	if a.long.count > 0 {
-		a.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], getHash)
-	}
+	a.hashLongLeaves(output[:len(indexes)*merkle.LeafBytes])
 }
 
 // buildPartialLeaves is ReadLeaves for a partial array in a tree of leafCount leaves. indexes lists all its records.
@@ -133,7 +123,5 @@ func (a *recordArray) buildPartialLeaves(output []byte, indexes []uint32, leafCo
 		copy(output[position*merkle.LeafBytes:], a.getRecordAt(position))
 	}
 	a.writeSalts(output, indexes, leafCount)
-	if a.long.count > 0 {
-		a.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], a.hashLongRecord)
-	}
+	a.hashLongLeaves(output[:len(indexes)*merkle.LeafBytes])
 }

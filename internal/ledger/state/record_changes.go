@@ -42,11 +42,15 @@ type cachingSource struct {
 }
 
 func (s cachingSource) ReadLeaves(output []byte, indexes []uint32) {
-	s.readLeaves(output, indexes, func(handle longHandle) merkle.Hash {
-		hash := s.hashLongRecord(handle)
-		s.hashes.setHash(handle, hash)
-		return hash
-	})
+	s.recordArray.ReadLeaves(output, indexes)
+	if s.long.count == 0 {
+		return
+	}
+	for position, index := range listExistingIndexes(indexes, s.LeafCount()) {
+		if handle, isLong := s.findLongHandle(s.getRecordAt(int(index))); isLong {
+			*s.hashes.getHash(handle) = merkle.Hash(output[position*merkle.LeafBytes+longHashOffset:])
+		}
+	}
 }
 
 // recordChanges is one block's effect on a complete recordArray. It shares no mutable memory with the array.
@@ -136,12 +140,19 @@ func (c *recordChanges) hashLongResults(hashes *longHashes) {
 	if len(c.longOffsets) == 0 {
 		return
 	}
-	for _, key := range c.sortKeys {
-		position := int(uint32(key))
-		if handle, isLong := c.findLongHandle(c.getGroupRecord(position, uint32(key>>32))); isLong {
-			hashes.setHash(handle, hashLongRecord(cutSizedRecord(c.longResults[c.longOffsets[position]:])))
+	visitResults := func(visit func(handle longHandle, position int)) {
+		for position, index := range c.indexes {
+			if handle, isLong := c.findLongHandle(c.getGroupRecord(position, index)); isLong {
+				visit(handle, position)
+			}
 		}
 	}
+	visitResults(func(handle longHandle, _ int) { hashes.reserveHash(handle) })
+	hasher := longHasherPool.Get().(*longHasher)
+	defer hasher.finish()
+	visitResults(func(handle longHandle, position int) {
+		hasher.addRecord(cutSizedRecord(c.longResults[c.longOffsets[position]:]), hashes.getHash(handle))
+	})
 }
 
 // LeafCount implements merkle.LeafSource.
@@ -161,7 +172,7 @@ func (c *recordChanges) ReadLeaves(output []byte, indexes []uint32) {
 	c.prefetchGroups(keys)
 	c.writeSalts(output, indexes, c.leafCount)
 	if len(c.longOffsets) > 0 {
-		c.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], c.longHashes.getHash)
+		c.longHashes.completeLongLeaves(&c.leafFormat, output[:len(indexes)*merkle.LeafBytes])
 	}
 }
 

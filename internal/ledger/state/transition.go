@@ -333,8 +333,8 @@ func (s *State) creditAccount(to block.AccountID, amount uint64, isForced bool) 
 	if money := s.getSums(payee.asset).totalMoney; amount == 0 || amount > block.MaxAmount-money {
 		return 0, fmt.Errorf("amount is %d, with total money %d", amount, money)
 	}
-	if limits := payee.GetLimits(payee.asset, s.rules); limits.HasIncomingLimit() && !isForced {
-		excess = payee.keepCredit(&limits, s.getCalendar(), amount)
+	if limits := payee.findLimits(payee.asset, s.rules, new(block.Limits)); limits.HasIncomingLimit() && !isForced {
+		excess = payee.keepCredit(limits, s.getCalendar(), amount)
 	} else {
 		payee.AddCredit(amount)
 	}
