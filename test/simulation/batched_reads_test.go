@@ -61,6 +61,42 @@ func TestFinalReceiptDoesNotWaitForAKeyThatNeedsTheOrderers(t *testing.T) {
 	}
 }
 
+func TestLargeLookupJoinsMemoryDiskAndLeader(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	const groupSize = 700
+	var lookups []receipt.Lookup
+	var expected []receipt.Receipt
+	lookUpAll := func() {
+		t.Helper()
+		for _, m := range s.nodes {
+			var actual []receipt.Receipt
+			m.reader.LookUpReceipts(lookups, query.Options{Timeout: reads.MaxTimeout}, func(answers []receipt.Receipt) { actual = answers })
+			s.runFor(500 * time.Millisecond)
+			if !slices.EqualFunc(actual, expected, func(a, b receipt.Receipt) bool { return a.Status == b.Status && a.Height == b.Height }) {
+				t.Fatalf("%s gave %d receipts that differ from those of the %d submissions", m.name, len(actual), len(expected))
+			}
+		}
+	}
+	// Only the second group follows a lookup, so only that one is cached.
+	for range 2 {
+		operations := make([]block.Operation, groupSize)
+		for index := range operations {
+			operations[index] = s.newTransfer(2, 4)
+		}
+		updates := s.startSubmission(receipt.WaitFinal, operations...)
+		s.runUntil(time.Minute, func() bool {
+			return !slices.ContainsFunc(updates, func(update receipt.Update) bool { return !update.Last })
+		})
+		for index, update := range updates {
+			lookups, expected = append(lookups, receipt.Lookup{Key: operations[index].Key()}), append(expected, update.Receipt)
+		}
+		unused := s.newTransfer(2, 4)
+		lookups, expected = append(lookups, receipt.Lookup{Key: unused.Key()}), append(expected, receipt.Receipt{Status: receipt.StatusNotFound})
+		lookUpAll()
+	}
+}
+
 func TestColdKeyFailsNoOtherCallOfItsRequest(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.hasLocation, p.localRetention = true, time.Second })

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -44,45 +45,58 @@ func (r *reader) handleLookupRequest(from string, message *wire.LookupRequest) {
 		r.env.Logger.Warn("ignored a malformed lookup", "from", from, "error", err)
 		return
 	}
+	items := make([]lookupItem, len(lookups))
+	for index, lookup := range lookups {
+		items[index].Lookup, items[index].index = lookup, index
+	}
 	request := &lookupRequest{
 		readRequest: r.startRequest(from, message.GetId(), message.GetCaller()), reader: r, message: message,
-		updates: make([]receipt.Update, 0, len(lookups)), branchCount: 1,
+		updates: make([]receipt.Update, 0, min(len(lookups), lookupSliceKeys)), branchCount: 1,
 	}
-	if items := request.readMemory(lookups); len(items) > 0 {
-		request.readStore(items)
-	}
+	request.readStore(items)
 	request.finishBranch()
 }
 
-// readMemory answers the lookups of recent operations whose outcome cannot change, and returns the others.
-func (l *lookupRequest) readMemory(lookups []receipt.Lookup) (others []lookupItem) {
-	r := l.reader
-	r.env.Loop.RecordWork(len(lookups))
-	var operation block.Operation
-	for index, lookup := range lookups {
-		if r.storage.isInService() {
-			record, isFound := r.storage.store.FindRecentOperation(lookup.Key, &operation)
-			if isFound && operation.Kind != block.KindHold {
-				l.updates = append(l.updates, receipt.Update{Index: index, Receipt: newOrderedReceipt(r.env.Shard, record)})
-				continue
-			}
-		}
-		others = append(others, lookupItem{Lookup: lookup, index: index})
-	}
-	return others
-}
-
-// readStore starts a branch that reads the local files for the first slice of items, and then starts one for the rest.
+// readStore answers the first slice of items from memory or in a branch that reads the local files, and then continues with
+// the rest. So the shard's other tasks get their turns during a large lookup. It must be called within a branch.
 func (l *lookupRequest) readStore(items []lookupItem) {
 	count := min(len(items), lookupSliceKeys)
-	l.readSlice(items[:count], false, func(isRead bool) {
-		if isRead && count < len(items) {
-			l.readStore(items[count:])
+	missing, rest := l.readMemory(items[:count]), items[count:]
+	switch {
+	case len(missing) > 0:
+		l.readSlice(missing, false, func(isRead bool) {
+			if isRead && len(rest) > 0 {
+				l.readStore(rest)
+			}
+		})
+	case len(rest) > 0 && !l.isCancelled:
+		l.branchCount++
+		l.reader.env.post(func() {
+			l.readStore(rest)
+			l.finishBranch()
+		})
+	}
+}
+
+// readMemory answers the lookups of recent operations whose outcome cannot change, and returns the others.
+func (l *lookupRequest) readMemory(items []lookupItem) []lookupItem {
+	r := l.reader
+	if !r.storage.isInService() {
+		return items
+	}
+	r.env.Loop.RecordWork(len(items))
+	var operation block.Operation
+	return slices.DeleteFunc(items, func(item lookupItem) bool {
+		record, isFound := r.storage.store.FindRecentOperation(item.Key, &operation)
+		if !isFound || operation.Kind == block.KindHold {
+			return false
 		}
+		l.updates = append(l.updates, receipt.Update{Index: item.index, Receipt: newOrderedReceipt(r.env.Shard, record)})
+		return true
 	})
 }
 
-// maybeReadLocation is readStore for coldItems. One slice at a time bounds the goroutines of a lookup, and one that times out
+// maybeReadLocation starts a branch for the next slice of coldItems. One slice at a time bounds the goroutines of a lookup, and one that times out
 // has the answers that were read by then.
 func (l *lookupRequest) maybeReadLocation() {
 	if l.isReadingLocation || len(l.coldItems) == 0 {
