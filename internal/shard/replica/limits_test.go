@@ -31,7 +31,7 @@ func TestQueuesOfAStalledReplicaAreBounded(t *testing.T) {
 		s.saveBody(block.Hash{byte(number), byte(number >> 8)}, new(block.Body).Encode(), func() {})
 		c.queueEntry(&block.Entry{Header: block.Header{Number: number + 1}})
 		r.waitForHeight(new(readRequest), 1, func(error) {})
-		held.executeForwards([]*leader.Forward{&leader.Forward{Epoch: 1}})
+		held.executeForwards([]*leader.Forward{{Epoch: 1}})
 	}
 	actual := [...]int{len(s.saves), len(c.entries), len(r.waiters), len(held.earlyForwards)}
 	if expected := [...]int{maxPendingSaves, maxQueuedEntries, maxHeightWaiters, maxEarlyOperations}; actual != expected {
