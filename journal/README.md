@@ -97,6 +97,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Nodes that are short of CPU](overload.md)
 - [One RPC stack on the API port](one-rpc-stack.md)
 - [Single-transfer calls](single-transfer-calls.md)
+- [Single payments share wakeups and messages](forward-batches.md)
 - [Accepted latency on separate machines](accepted-latency.md)
 - [Callers of a slow, silent or stopping node](relaying.md)
 - [The SDK: batching, failure detection and connections](sdk.md)
@@ -132,6 +133,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The code against its libraries' contracts](library-review.md)
 - [The baseline](baseline.md)
 - [CPU time of nodes and orderers at 60,000 transfers/s](cpu-at-the-peak.md)
+- [The CPU time and memory of a transfer](cost-of-a-transfer.md)
+- [The cost of a cluster with little load](fixed-cost.md)
 - [The load generator](load-generator.md)
 - [What separate machines showed](measuring-on-separate-machines.md)
 - [Measuring failover](measuring-failover.md)
