@@ -26,13 +26,13 @@ func TestOnlyCallsBesideOpenOnesWaitForTheInterval(t *testing.T) {
 		p := &submissionPacer{loop: loop, interval: 10 * time.Second, release: func() {
 			releaseSeconds = append(releaseSeconds, int(loop.Now().Sub(startTime).Round(time.Second).Seconds()))
 		}}
-		for _, pause := range []time.Duration{1, 1, 1, 1, 1, 1, 34, 20} {
+		for _, pauseSeconds := range []int{1, 1, 1, 1, 1, 1, 34, 20} {
 			deliver := p.trackCall(2, func([]receipt.Update) {})
 			p.requestRelease(loop.Now())
 			for update := range slices.Chunk(test.updates, 1) {
 				deliver(update)
 			}
-			scheduler.RunFor(pause * time.Second)
+			scheduler.RunFor(time.Duration(pauseSeconds) * time.Second)
 		}
 		if !slices.Equal(releaseSeconds, test.expected) {
 			t.Errorf("%s were released after %v s, expected %v s", test.name, releaseSeconds, test.expected)
