@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 
@@ -16,6 +17,9 @@ import (
 
 // singleCallGCPercent makes collections rarer, since each scans every open call: see journal/single-transfer-calls.md.
 const singleCallGCPercent = 250
+
+// callRatePerThread limits the threads of single calls, which otherwise mostly wait for each other's locks: see journal/load-generator.md.
+const callRatePerThread = 50_000
 
 func init() {
 	command := &cobra.Command{
@@ -107,6 +111,10 @@ func (b *benchCommand) runLoad(command *cobra.Command, _ []string) (err error) {
 	}
 	if (options.BatchSize == 1 || options.Interface == loadgen.InterfaceSDK) && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(singleCallGCPercent)
+	}
+	if options.BatchSize == 1 && options.Interface != loadgen.InterfaceSDK && os.Getenv("GOMAXPROCS") == "" {
+		callRate := options.Rate + options.ReadRate + options.StatementRate
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+int(callRate/callRatePerThread)))
 	}
 	if command.Flags().Changed("trace") {
 		trace, err := os.Open(b.tracePath)

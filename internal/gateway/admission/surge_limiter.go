@@ -8,8 +8,8 @@ import (
 const (
 	// The allowance, in operations per second, ranges from a tenth of a node's CPU time to most of it.
 	minSurgePerCore, maxSurgePerCore = 4096, 32_768
-	// surgeBurst of the allowance may arrive at once.
-	surgeBurst = 500 * time.Millisecond
+	// surgeBurstPerCore lets a token that has been idle submit a few full batches at once.
+	surgeBurstPerCore = 2048
 	// A limited token's batch of minBulkOperations counts twice: it arrives at once, and fills the blocks of others.
 	minBulkOperations = 4096
 
@@ -71,7 +71,7 @@ func (s *surgeLimiter) refill(now time.Time, token *tokenSurge) {
 // isExceeded reports whether the token has used up its limit. The caller then refuses or delays its operations.
 func (s *surgeLimiter) isExceeded(now time.Time, token *tokenSurge) bool {
 	s.refill(now, token)
-	if token.operations.deficit <= token.usualRate+s.allowance*surgeBurst.Seconds() {
+	if token.operations.deficit <= token.usualRate+surgeBurstPerCore*s.coreCount {
 		return false
 	}
 	s.refusalTime, token.refusalTime = now, now

@@ -279,8 +279,12 @@ func (h *http2Connection) readFrame() error {
 	return nil
 }
 
-// findCall returns nil for a stream that has ended.
+// findCall may return nil for a stream that has ended.
 func (h *http2Connection) findCall(streamID uint32) *Call {
+	// The frames of a response are usually adjacent. A call that has timed out since is harmless, as it ends only once.
+	if h.headerTarget != nil && h.headerTarget.streamID == streamID {
+		return h.headerTarget
+	}
 	h.client.mutex.Lock()
 	defer h.client.mutex.Unlock()
 	return h.streams[streamID]
