@@ -61,7 +61,7 @@ With h2load's balance reads against one node of a real cluster (TLS, JSON, sleep
 at 19,000 a second on 192 HTTP/2 connections, and 43 µs at 12,000 a second on 12,000 HTTP/1.1 connections. Both were before the last change of the encoder. At 100 calls a second, no
 connection ever shares a write. The limit of 20,000 descriptors on that machine allowed a node no more than 12,992 connections.
 
-| Where the node's time went in that HTTP/2 run | Share |
+| Where the node's time went in that HTTP/2 run, roughly | Share |
 | --- | --- |
 | `send`, with the delivery to the client | 24% |
 | `recv` and `epoll_wait` | 7% |
@@ -97,3 +97,6 @@ the kernel queues the rest. That wait has a budget of 1 s, plus 1 ms for each co
 
 - A connection stays on its first loop. One connection therefore gets at most one core, and two busy ones can share a loop while another is idle.
 - The parser of net/http takes a tenth of an HTTP/1.1 call, mostly in allocations.
+- An interval of always 1 ms should take up to 2 ms off a read at the peak, but is not measured on a cluster. An echo at 15,000 calls a second on 16 connections then cost 18.7, 17.0
+  and 17.3 µs instead of 19.0, 16.4 and 14.6. A node's timer slack of 1 ms lengthens either interval.
+- An administrative call above the limit of connections is refused like any other.
