@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
@@ -138,16 +136,13 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 }
 
 // shedCall refuses a call of an overloaded node, and reports whether it has. That must cost far less than the call, so it
-// allocates nothing and is not charged as waste.
+// holds nothing and is not charged as waste.
 func (p *pipeline) shedCall(call serverCall, caller *auth.Caller, methodPolicy *policy, request *framing.Request) bool {
 	if !p.gateway.admission.ShouldShed(p.loop.Now(), admission.Token{Name: caller.Name}, methodPolicy.class, p.loop.GetQueueDelay()) {
 		return false
 	}
-	p.gateway.metrics.errors.WithLabelValues(methodPolicy.method, connect.CodeResourceExhausted.String()).Inc()
-	refusal := admission.ErrOverload
-	if request.Replay == rpc.ReplayPossible && !methodPolicy.class.IsRead() {
-		refusal = errOverloadedReplay
-	}
+	var unadmitted admission.Call
+	refusal := p.gateway.recordFailure(methodPolicy, &unadmitted, admission.ErrOverload, 0, request.Replay == rpc.ReplayPossible)
 	call.Respond(p.errors.BuildResponse(request.Protocol, refusal))
 	return true
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -15,10 +17,14 @@ var errOverloadedReplay = connect.NewError(connect.CodeUnavailable, admission.Er
 
 // hideRefusalError returns the error of a possible replay.
 func (p *policy) hideRefusalError(err error) error {
-	if !p.class.IsRead() && connect.CodeOf(err) == connect.CodeResourceExhausted {
+	switch {
+	case p.class.IsRead() || connect.CodeOf(err) != connect.CodeResourceExhausted:
+		return err
+	case errors.Is(err, admission.ErrOverload):
+		return errOverloadedReplay
+	default:
 		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
-	return err
 }
 
 // hideRefusals changes each temporary refusal in the response to a possible replay to STATUS_UNKNOWN. It keeps its reason and retry hint.
