@@ -72,6 +72,10 @@ Through the SDK, with real provers, one or two runs of 2 s each:
 
 It also lowered the p50 at 2,000 independent reads a second on each node from 2.3 to 0.4 ms. A cost in CPU time was expected there, and was below the noise.
 
+**A shorter interval did not help.** With 60,000 single payments and 120,000 single JSON reads a second on 32 cores, 40 million accounts, 8 shards and real proofs, three alternating runs of 12 s gave a balance p99 of 19, 47 and 45 ms with
+batches every 4 ms, and of 20, 71 and 40 ms with 2.5 ms. The p99 followed the time for which the virtual cores waited for their host, and the load generators were themselves 6 to 16 ms late. The orderers took 1.17 to 1.27 cores
+instead of 1.05 to 1.15, and the nodes 5.6 to 6.4 in both.
+
 **No lease.** A confirmation serves only the calls that arrived before it began, as before.
 
 **Which majority.** A list of preferences cannot tell an orderer 30 ms away from one 70 ms away. The first round after each tick of 25 ms asks all five, and the next ones ask the three that confirmed it. Each tick also sends the
