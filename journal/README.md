@@ -77,6 +77,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A statement page reads only its own records](statement-pages.md)
 - [Limits, debt and linked transfers without a cost for other accounts](wallet-rules.md)
 - [A model of the wallet rules, and ten mistakes in their design](wallet-model.md)
+- [Limit profiles: rules that each shard adopts, and their cost](limit-profiles.md)
+- [Diversions: an incoming limit for a credit that cannot fail](diversions.md)
 - [Assets, system accounts and totals](assets.md)
 - [Codes, external IDs and longer references](transfer-labels.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)

@@ -79,6 +79,7 @@ No phase of any of these runs rose by more than 2.3%. The witness has the same s
 
 So a payment between two limited accounts costs about 1.7 times a plain one, down from 2.1, and **misses the goal of 1.5**. I had guessed 1.25, by counting hashes and not cache misses. In a profile, the largest new costs are
 loading the record after its marker, the neighbours' cached hashes, and SHA-256. The first two are not prefetched yet, and execute and apply are no faster than with extensions. Prefetching needs no change of format. Further counters add bytes to the record, and no path.
+[Limit profiles](limit-profiles.md#cost) has the later prefetching, and a padding of the hashed message that did change the format.
 
 One shard of 6,250,000 accounts, three runs, in ms:
 
@@ -94,7 +95,7 @@ Long records make a start slower, and a failover without a warm successor. `Read
 
 ## Where the rest goes
 
-This was the plan before any of it had code. [Assets](assets.md) and [labels](transfer-labels.md) say what was built of theirs, and where it differs. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
+This was the plan before any of it had code. [Assets](assets.md), [labels](transfer-labels.md), [profiles](limit-profiles.md) and [diversions](diversions.md) say what was built of theirs, and where it differs. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
 
 | What | Where |
 | --- | --- |

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
@@ -158,8 +159,14 @@ func (p *parameters) hasVersion5() bool { return cmp.Or(p.activeVersion, version
 // fillResolution releases or returns a part of a payment, which a limit may have diverted.
 func (g *generator) fillResolution(operation *block.Operation) {
 	paid := drawRecent(g.Scheduler, g.payments)
+	// The payee of a recent diversion has no room, unless it has spent money since.
+	if later := drawRecent(g.Scheduler, g.payments); g.DrawBool(0.7) {
+		if received := slices.DeleteFunc(slices.Clone(g.payments), func(other *block.Operation) bool { return other.To != later.From }); len(received) > 0 {
+			paid = drawElement(g.Scheduler, received...)
+		}
+	}
 	operation.From = block.NewOverflowAccountID(paid.To.Shard(g.shardCount), block.GenesisAsset, g.shardCount)
-	operation.Kind, operation.To, operation.Amount = block.KindReleaseOverflow, paid.To, drawElement(g.Scheduler, 1, paid.Amount/3+1, paid.Amount)
+	operation.Kind, operation.To, operation.Amount = block.KindReleaseOverflow, paid.To, drawElement(g.Scheduler, 1, 1, paid.Amount/3+1, paid.Amount)
 	operation.Details = &block.Details{Target: block.Key{From: operation.From, ID: paid.ID}}
 	if g.DrawBool(0.5) {
 		operation.Kind, operation.To = block.KindReturnOverflow, paid.From

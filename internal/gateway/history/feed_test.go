@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,16 +33,21 @@ func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCou
 	details.Refunder, details.Force, details.Link = largest, true, block.Link{Count: 2}
 	details.Resolved = block.Resolved{Account: largest, HoldAmount: largest}
 	details.Limits = block.LimitChange{Overdraft: largest, DailyDebit: largest, SetsOverdraft: true, SetsDailyDebit: true}
+	details.SetLimitChanges(block.Limits(slices.Repeat([]block.Limit{block.NewLimit(largest)}, int(block.LimitKindCount))))
+	details.AccountCode, details.FreezeCause = math.MaxUint16, block.MaxFreezeCause
+	if kind.ResolvesDiversion() {
+		details.Counterparty = largest
+	}
 	for range legCount {
 		details.Legs = append(details.Legs, block.Leg{To: largest, Amount: largest})
 	}
 	operation := block.Operation{
 		Kind: kind, From: largest, To: largest, Amount: largest, Reference: strings.Repeat("r", text.referenceBytes), Caller: 1, Details: details,
 	}
-	if text.hasLabels && kind <= block.KindRefund {
+	if text.hasLabels && (kind <= block.KindRefund || kind.ResolvesDiversion()) {
 		details.Code, details.ExternalID = math.MaxUint16, strings.Repeat("x", text.externalIDBytes)
 	}
-	if kind == block.KindExpireHold {
+	if !kind.HasID() {
 		operation.Caller, operation.Reference = 0, ""
 	}
 	for result := range block.ResultCount {
