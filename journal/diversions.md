@@ -41,3 +41,11 @@ A forced credit passes the limits by a tagged field. One from a block of format 
 
 `ListHolds` of an overflow account was always empty when this landed: the store returned early for an account without held money. The manual's recipe ran that command and
 did not check its output. A review found it. The simulation's releases also never succeeded at first, since it chose recent payments, whose payees had no room.
+
+A test from outside found three more mistakes, each in a combination that the model leaves out:
+
+- **A refund of a diverted credit that is not refundable failed the audit for ever.** The store gave no totals for it, the leader's unordered blocks gave the diverted amount, and so did the audit.
+  A release in between would also have made that amount negative. All three now omit it.
+- **Money was stuck for a closed account under sanctions,** since a release needs room and a closed account took no change of limits. It now takes a change of its incoming limits.
+  Ignoring them after a closure would let a race with that closure pass a limit.
+- The payee's evidence of a release was refused, because its counterparty is in the field of a hold's payee.

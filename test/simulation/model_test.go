@@ -270,7 +270,7 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 		rejectIf(payer.balance != int64(payer.incoming) || payer.held != 0, block.ResultAccountNotEmpty)
 		fallthrough
 	case block.KindSetLimits, block.KindSetCode:
-		rejectIf(payer.closed, block.ResultAccountClosed)
+		rejectIf(payer.closed && !operation.ChangesOnlyIncomingLimits(), block.ResultAccountClosed)
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		hold := m.records[target]
 		isOpen := hold != nil && hold.isOpenHold() && isExpired(hold.operation) == (operation.Kind == block.KindExpireHold)

@@ -40,6 +40,7 @@ func TestLimits(t *testing.T) {
 	wallet := l.checkConcurrentCredits()
 	l.checkConcurrentDebits(wallet)
 	l.checkSanctionedPayee()
+	l.checkClosedPayer()
 	l.checkFreezeCauses()
 	l.checkRestore(wallet)
 }
@@ -181,6 +182,27 @@ func (l *limitTest) checkSanctionedPayee() {
 	l.requireOutput(fmt.Sprintf("statement 4 --id %s", payment.ID), ",transfer,3,70,", ",,4,overflow,", ",release_overflow,")
 	l.requireOutput("watch --from-height 1 --account 4 --count 9", fmt.Sprintf("KIND_OVERFLOW id= from=4 to=%d amount=70 counterparty=3", before.OverflowAccount),
 		"daily_credit_limit=0 max_balance=none")
+}
+
+// checkClosedPayer has a return diverted again, by an account that was closed under sanctions. The later audit sees its refund.
+func (l *limitTest) checkClosedPayer() {
+	payer, payee := l.createAccount(client.NewAccount{Neighbor: 6}).Account, l.createAccount(client.NewAccount{Neighbor: 6}).Account
+	harness.RequireFinal(l, l.ledger, client.Transfer{From: 6, To: payer, Amount: 10})
+	for _, id := range []uint64{payer, payee} {
+		l.requireOutput(fmt.Sprintf("account set-limits %d --daily-credit-limit 0", id))
+	}
+	payment, overflow := harness.RequireFinal(l, l.ledger, client.Transfer{From: payer, To: payee, Amount: 10}), l.getAccount(payee).OverflowAccount
+	returned := harness.RequireFinal(l, l.ledger, client.NewOverflowReturn(overflow, payment.Key(), payee, 4))
+	l.requireReceipt(l.submit(client.Transfer{Kind: client.KindRefund, From: payer, To: 6, PaymentID: returned.ID, Amount: 1})[0], client.StatusRejected, "payment_not_found", "")
+	l.requireOutput(fmt.Sprintf("account close %d", payer))
+	l.cluster.RunCommand(l, "account", "set-limits", fmt.Sprint(payer), "--daily-credit-limit=none", "--overdraft-limit=1").RequireFailure(l, "account_closed")
+	l.requireOutput(fmt.Sprintf("account set-limits %d --daily-credit-limit none", payer))
+	released := harness.RequireFinal(l, l.ledger, client.NewOverflowRelease(overflow, returned.Key(), payer, 4))
+	l.requireBalance(payer, "", 4)
+	fact := (&walletTest{t: l.T, cluster: l.cluster}).verifyEvidence("transfer", "--from", fmt.Sprint(overflow), "--id", released.ID.String(), "--to", fmt.Sprint(payer))
+	if fmt.Sprint(fact["to"], " ", fact["amount"]) != fmt.Sprint(payer, " 4") {
+		l.Errorf("the evidence of the release shows %v, expected 4 to account %d", fact, payer)
+	}
 }
 
 func (l *limitTest) checkFreezeCauses() {

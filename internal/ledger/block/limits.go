@@ -126,6 +126,13 @@ func (d *Details) SetLimitChanges(changes Limits) {
 	}
 }
 
+// ChangesOnlyIncomingLimits reports whether the operation is such a KindSetLimits. A closed account allows that, or what was diverted
+// from it could never be released.
+func (o *Operation) ChangesOnlyIncomingLimits() bool {
+	changes := o.GetDetails().GetLimitChanges()
+	return o.Kind == KindSetLimits && !o.Details.Limits.SetsOverdraft && !changes.HasDebitLimit()
+}
+
 func (d *Details) validateLimitChanges() error {
 	changes := d.GetLimitChanges()
 	switch {

@@ -28,14 +28,22 @@ func (t PaymentTotals) Subtract(other PaymentTotals) PaymentTotals {
 	return t.Add(PaymentTotals{Paid: -other.Paid, Refunded: -other.Refunded, Diverted: -other.Diverted})
 }
 
+// OmitUnrefundable leaves out the diverted amount of a credit that is not refundable, which the ID index does not sum.
+func (t PaymentTotals) OmitUnrefundable() PaymentTotals {
+	if t.Paid == 0 {
+		t.Diverted = 0
+	}
+	return t
+}
+
 // GetRefundTotals returns the totals on which a refund relies.
 func (r *Resolved) GetRefundTotals() PaymentTotals {
 	return PaymentTotals{Paid: r.PaidAmount, Refunded: r.RefundedAmount, Diverted: r.DivertedAmount}
 }
 
-// SetRefundTotals is the inverse of GetRefundTotals.
+// SetRefundTotals is the inverse of GetRefundTotals. It applies OmitUnrefundable.
 func (r *Resolved) SetRefundTotals(totals PaymentTotals) {
-	r.PaidAmount, r.RefundedAmount, r.DivertedAmount = totals.Paid, totals.Refunded, totals.Diverted
+	r.PaidAmount, r.RefundedAmount, r.DivertedAmount = totals.Paid, totals.Refunded, totals.OmitUnrefundable().Diverted
 }
 
 // GetRefundedPayment returns the payment that a refund names.

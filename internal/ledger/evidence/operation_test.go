@@ -131,6 +131,9 @@ func TestEvidenceIsRefusedUnlessItHidesOtherPayees(t *testing.T) {
 	)
 	transfer, redirectedCapture := block.Operation{From: 1, To: firstPayee, Amount: 5}, newPayroll(1)
 	redirectedCapture.Details.Resolved.Account = 7
+	release := block.Operation{From: 9, To: firstPayee, Amount: 5, Kind: block.KindReleaseOverflow, Details: &block.Details{
+		Target: block.Key{From: 9, ID: block.OperationID{1}}, Resolved: block.Resolved{Account: 7, SendsTarget: true},
+	}}
 	recipients := [...]Recipient{{}, {Payee: firstPayee}, {Payee: 1}, {IsPayer: true}}
 	for index, test := range []struct {
 		body     *block.Body
@@ -142,6 +145,7 @@ func TestEvidenceIsRefusedUnlessItHidesOtherPayees(t *testing.T) {
 		{newBody(block.Format3, block.Operation{From: 1, Kind: block.KindCancel}), [...]wire.EvidenceRefusal{none, none, none, none}},
 		{newBody(block.Format3, block.Operation{From: 1, Kind: block.KindCapture}), [...]wire.EvidenceRefusal{none, none, none, none}},
 		{newBody(block.Format3, block.Operation{From: 1, Kind: block.KindFreeze}), [...]wire.EvidenceRefusal{none, notAPayee, notAPayee, none}},
+		{newBody(block.Format5, release), [...]wire.EvidenceRefusal{none, none, notAPayee, none}},
 		{newBody(block.Format2, newPayroll(2)), [...]wire.EvidenceRefusal{severalPayees, oldFormat, notAPayee, none}},
 		{newBody(block.Format2, newPayroll(1)), [...]wire.EvidenceRefusal{none, none, notAPayee, none}},
 		{newBody(block.Format1, transfer), [...]wire.EvidenceRefusal{none, oldFormat, notAPayee, none}},

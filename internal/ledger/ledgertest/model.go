@@ -71,7 +71,7 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 	switch kind := operation.Kind; {
 	case kind == block.KindCancel:
 		return block.ResultCancelled
-	case (kind == block.KindSetLimits || kind == block.KindSetCode || kind == block.KindCloseAccount) && payer.Closed:
+	case (kind == block.KindSetLimits || kind == block.KindSetCode || kind == block.KindCloseAccount) && payer.Closed && !operation.ChangesOnlyIncomingLimits():
 		return block.ResultAccountClosed
 	case kind == block.KindCloseAccount && (payer.Balance > 0 || payer.Overdrawn > 0 || payer.Held > 0):
 		return block.ResultAccountNotEmpty

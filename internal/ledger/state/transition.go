@@ -207,7 +207,7 @@ func (s *State) controlAccount(operation *block.Operation, index uint64) block.R
 		account.FreezeCauses |= 1 << details.FreezeCause
 	case kind == block.KindUnfreeze:
 		account.FreezeCauses &^= 1 << details.FreezeCause
-	case account.Closed:
+	case account.Closed && !operation.ChangesOnlyIncomingLimits():
 		return block.ResultAccountClosed
 	case kind == block.KindSetLimits:
 		s.changeLimits(&account, details)

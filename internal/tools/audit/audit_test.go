@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -151,6 +152,26 @@ func TestHonestChainPasses(t *testing.T) {
 			report.AccountCount != uint64(len(created)) {
 			t.Errorf("the report at height %d with %d credits is %+v", height, creditCount, *report)
 		}
+	}
+}
+
+func TestRefundOfADivertedCreditThatIsNotRefundableHasValidFacts(t *testing.T) {
+	source, limits := newFakeSource(t, 20), new(block.Details)
+	limits.SetLimitChanges(block.Limits{block.DailyCreditLimit: block.NewLimit(0)})
+	source.orderOperation(block.Operation{ID: block.OperationID{4}, Kind: block.KindSetLimits, From: 4, Details: limits})
+	split := block.Operation{ID: block.OperationID{5}, Kind: block.KindSplit, From: 1, Amount: 2, Details: &block.Details{
+		Legs: []block.Leg{{To: 4, Amount: 1}, {To: 7, Amount: 1}}, Extension: block.Extension{Refunder: 7},
+	}}
+	source.orderOperation(split)
+	// A leader finds no totals if the payment is committed, and otherwise the diverted amount. A later release subtracts from either.
+	for index, diverted := range []uint64{0, 1, math.MaxUint64} {
+		refund := block.Operation{ID: block.OperationID{6, byte(index)}, Kind: block.KindRefund, From: 4, To: 1, Amount: 1, Details: &block.Details{Target: split.Key()}}
+		refund.InheritFromPayment(block.PaymentTotals{Diverted: diverted})
+		source.orderBlock(func(builder *state.Builder) { builder.Execute(&refund) })
+	}
+	// The fixture's accounts lack these blocks, so only the last step of the audit fails.
+	if _, err := Run(t.Context(), source, Options{}); err == nil || !strings.HasPrefix(err.Error(), "the cluster serves account") {
+		t.Errorf("error is %v, expected none before the comparison of the accounts", err)
 	}
 }
 

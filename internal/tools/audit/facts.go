@@ -184,7 +184,7 @@ func checkFactGroup(group factGroup) error {
 			totals[key], externalIDs[key] = actual.Add(block.PaymentTotals{Paid: f.amount}), f.externalID
 		case f.kind == factDiversion:
 			totals[key] = actual.Add(block.PaymentTotals{Diverted: f.amount})
-		case f.totals != actual:
+		case f.totals != actual.OmitUnrefundable():
 			return fmt.Errorf("a refund by account %d of payment %s from %d relies on %d paid and %d refunded, with %d diverted, but the history has %d and %d, with %d",
 				f.scope, f.key.ID, f.key.From, f.totals.Paid, f.totals.Refunded, f.totals.Diverted, actual.Paid, actual.Refunded, actual.Diverted)
 		case f.externalID != externalIDs[key] && f.externalID != ownExternalID:
