@@ -68,3 +68,8 @@ each 25,000 calls a second, and all schedules tick together. `--connections` buy
 ## Holds in the model
 
 A capture lowers the balance without lowering the headroom, which its hold has already done. The first version therefore accused a correct ledger whenever a capture was in flight during a read. A read's expected balance now leaves out the open holds.
+
+## Threads
+
+Pinned to one core, a generator makes 60,000 calls a second at about 9 µs each. With 32 threads on a saturated machine, four generators of 90,000 to 180,000 calls a second each took 22 to 38 µs, and fell 14 s behind
+their schedules: the recorder and each client have one lock. A generator now limits its threads, and `scripts/benchmark` starts one for each 45,000 calls a second.

@@ -72,3 +72,52 @@ Also tried, with nodes of 1 core on a busy machine:
 At 840,000/s, three times the best rate of the 1-core nodes, the chosen signal gave 267,000/s with a refusal p99 of 425 ms on a new cluster. Right after another run it gave 220,000/s,
 1.7 s and three leader changes. One stream must deliver its window every 33 ms at that rate, which is about what its reader waits for the core. With resent refusals the
 rate was 242,000/s and no leader changed. A light load of the same token then waited up to 16 s, until the generator's backlog of about 5 million had drained.
+
+## Shedding by delay
+
+The rate limiter above is gone. With the call server, the queue of an overloaded node moved into its sockets, where the wait for a core does not show it, and reads had no limit at all.
+
+The rig is one shard whose leader has one core, with sleeping provers, TLS, two generators on cores of their own, and two single gRPC reads for each single payment. That core serves about 22,000 such
+payments a second with their reads. Each figure is one run of 5 to 8 s on a shared host. No answer was wrong.
+
+| Change, cumulative | Payments offered a second | Final a second | Final p99 | Reads served a second |
+| --- | --- | --- | --- | --- |
+| The rate limiter | 40,000 | 16,100 | 15.6 s | All, 15 s late |
+| Refuse while the socket's delay is above a target | 30,000 | 23,300 | 3.7 s | All, 3 s late |
+| A pass longer than 50 ms no longer ends the overload | 30,000 | 26,700 | 682 ms | 36,500 |
+| Payments are refused only once reads are at their floor | 30,000 | 27,800 | 629 ms | 21,500 |
+| The same | 40,000 | 23,400 | 1.3 s | 6,900 |
+
+The second row was a bug: a saturated loop's passes took 57 to 157 ms, so each looked like a separate stall.
+
+**Why not a rate.** A limit that falls by a tenth every 100 ms needs seconds to shed reads at four times the capacity, and two such limits need a rule for their order. Refusing exactly while the
+delay is high needs no estimate. Fairness comes from refusing only the tokens with the highest admitted rates. A model in `load_shedder_test.go` found two oscillations: refusing so well that the overload
+seemed over, and admitting reads while payments were refused.
+
+**A refusal is not far cheaper than a call.** It costs about 5 µs against 13, nearly all in frames, HPACK and TLS. So refusals alone saturate that core at about 130,000 calls a second, and beyond it only flow control
+is left. Refusing payments would then gain nothing, so 12,000 a second per core are always admitted. With callers that resend every refusal after 250 ms and every call after 1 s, 20,000 offered gave 19,700, but 30,000 gave
+**4,800**: the attempts were several times what the core could refuse, and each expired in its caller's queue. No rule of the node can fix that queue.
+
+**The loop yields after a full batch.** With one thread and no yield, the shard changed its leader twice in one run at 30,000, and its own queue refused 579,000 operations in another. With it, 1 of 9 later runs above the capacity
+had a change. In that one a script polled the nodes from the core of both followers and all orderers, and two repetitions without it had none.
+
+**Streams trade late refusals for throughput.** One stream to a node with one thread:
+
+| Offered a second | The rate limiter: final, refusal p99 | By delay | Also refusing down to a wait of 2 ms |
+| --- | --- | --- | --- |
+| 200,000 | 128,000, 109 ms | 192,000, 231 ms | 179,000, 290 ms |
+| 600,000 | 89,000, 469 ms | 197,000, 10.2 s | 202,000, 4.8 s |
+
+The old limiter bought its quicker refusals by leaving half of the capacity unused. Now the excess waits at its caller.
+
+**Handshakes are load too.** Delay makes HTTP/1.1 clients open connections, whose handshakes add delay. 6,000 at once changed the leader of a 2-core node in 2 of 2 runs, and raised the p99 of other payments to 700 ms.
+Now half of the processors at most compute handshakes: no change in 2 of 2, and 466 ms. With one thread the leader stays too, but the p99 was 2 s, probably because a processor that is never idle rarely polls the network.
+
+## A step in load
+
+The surge allowance began at a tenth of the capacity and grew by a fifth each second, if the receipts' latency allowed, which drifts by itself. It now begins at the capacity and falls, and its signal is the wait for a prover.
+Nothing tells a flood from a step until it has done harm, so the flood's first second now reaches the other tokens. With a burst of half a second's allowance, 2,000 full batches raised their p99 over 7 s from 557 to 882 ms
+(before: 602 to 622). The burst is therefore as small as it was.
+
+A shard's limit on its backlog had the same fault: a step to 140,000 a second on one shard with 16 free workers had 5,940 refusals in its first second. The limit now covers two proofs for each worker while
+no block waits for one, and steps to 140,000 and 200,000 had none.

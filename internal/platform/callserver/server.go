@@ -73,9 +73,10 @@ func (o *Options) setDefaults() {
 
 // Server serves the connections of any number of listeners.
 type Server struct {
-	options Options
-	limiter *connlimit.Limiter
-	loops   []*Loop
+	options          Options
+	limiter          *connlimit.Limiter
+	loops            []*Loop
+	handshakePermits handshakePermits
 	// acceptedCount selects the loop of the next connection.
 	acceptedCount atomic.Uint32
 	// accepting ends with Shutdown or Close.
@@ -87,7 +88,7 @@ type Server struct {
 // New starts the event loops, which run until Shutdown or Close.
 func New(options Options) (*Server, error) {
 	options.setDefaults()
-	s := &Server{options: options, limiter: connlimit.NewLimiter(options.Connections)}
+	s := &Server{options: options, limiter: connlimit.NewLimiter(options.Connections), handshakePermits: newHandshakePermits()}
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	for range options.LoopCount {
 		loop, err := newLoop(&s.options)
@@ -150,7 +151,9 @@ func (s *Server) runHandshake(c *connection, tlsConfig *tls.Config) bool {
 	if err != nil || c.isHealthCheck {
 		return err == nil
 	}
-	c.secured = tls.Server(&c.socket, tlsConfig)
+	c.secured, c.socket.permits = tls.Server(&c.socket, tlsConfig), s.handshakePermits
+	s.handshakePermits.acquire()
+	defer s.handshakePermits.release()
 	err = c.secured.HandshakeContext(ctx)
 	if cleartext, isCleartext := errors.AsType[tls.RecordHeaderError](err); isCleartext && cleartext.Conn != nil {
 		_, _ = io.WriteString(cleartext.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")

@@ -58,6 +58,8 @@ func (b *pooledBuffer) reset() { b.discard(b.getSize()) }
 // loop moves the bytes with receive and send.
 type socket struct {
 	net.Conn
+	// permits is set for the handshake, which holds one except while it reads or writes.
+	permits handshakePermits
 	// descriptor is negative before detach.
 	descriptor int
 	// received is the part of the last receive that Read has not returned.
@@ -81,6 +83,8 @@ func (s *socket) detach() error {
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.descriptor < 0 {
+		s.permits.release()
+		defer s.permits.acquire()
 		return s.Conn.Read(buffer)
 	}
 	if len(s.received) == 0 {
@@ -93,6 +97,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.descriptor < 0 {
+		s.permits.release()
+		defer s.permits.acquire()
 		return s.Conn.Write(data)
 	}
 	return s.unsent.Write(data)

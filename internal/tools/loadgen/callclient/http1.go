@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxConcurrentDials keeps a burst of calls from filling the server's listen queue and both sides' cores with handshakes.
-	maxConcurrentDials = 64
+	maxConcurrentDials = 8
 	http1BufferBytes   = 1024
 )
 
