@@ -33,7 +33,8 @@ func (s *Service) summarizeStatement(
 	if max(totals.debits, totals.credits) == unknownTotal {
 		return nil, nil
 	}
-	closing, change := int64(0), int64(totals.credits-totals.debits)
+	var closing int64
+	change := int64(totals.credits - totals.debits)
 	if entries := page.GetEntries(); len(entries) > 0 {
 		last := entries[len(entries)-1]
 		closing = int64(last.GetBalance()) - int64(last.GetOverdrawn())
