@@ -46,7 +46,8 @@ Together that is +2.4%, +1.5% and +0.8%, within the goal of 3%.
 | All four sums, at 30128b4 | 5,462; 6,114; 6,283 | 1.44; 1.52; 1.54 |
 | Mostly dormant before the payment, at 30128b4 | 5,338; 5,654; 6,029 | 1.40; 1.41; 1.48 |
 
-So the goal of 1.5 is met in the quietest run, and missed by up to 3% in the others. The steps, from single runs:
+Encoding in one loop then took 0 to 5% more off, and gave 1.43; 1.48; 1.51; 1.51; 1.58; 1.59 in six runs. The ratio rises with the load of the machine's other cores.
+So **the goal of 1.5 is met only in the two quietest runs.** A decoder without branches, on 8 bytes at a time, was 3 to 4% slower in all. The earlier steps, from single runs:
 
 | Step | Ratio |
 | --- | --- |

@@ -17,26 +17,22 @@ func appendSparseWords(buffer []byte, words []uint64) []byte {
 	if len(words) > maxWordCount {
 		panic(fmt.Sprintf("long record has %d words, above the limit of %d", len(words), maxWordCount))
 	}
-	var present uint64
-	for position := len(words) - 1; position >= 0; position-- {
-		word := words[position]
-		present = present<<1 | (word|-word)>>63
-	}
 	// A fixed array with an index of one byte needs no check of bounds or capacity.
 	var encoded [maxLongRecordBytes + 1]byte
+	var present uint64
 	var size uint8
-	for word := present; ; present &= present - 1 {
-		for ; word >= 0x80; word >>= 7 {
+	for position, word := range words {
+		if word == 0 {
+			continue
+		}
+		for present |= 1 << (position & 63); word >= 0x80; word >>= 7 {
 			encoded[size] = byte(word) | 0x80
 			size++
 		}
 		encoded[size] = byte(word)
 		size++
-		if present == 0 {
-			return append(buffer, encoded[:size]...)
-		}
-		word = words[bits.TrailingZeros64(present)]
 	}
+	return append(binary.AppendUvarint(buffer, present), encoded[:size]...)
 }
 
 // decodeSparseWords requires words to be zero. A word past their end is an error.
