@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
@@ -329,6 +331,23 @@ func TestRecoveryIsRefused(t *testing.T) {
 			defer s.crash(s.orderers[:3]...)()
 			heal()
 			s.requireRefusal("is final, but the longest surviving log", s.orderers[:3]...)
+		},
+		"if a node has relayed a final receipt that the logs lack": func(s *simulation) {
+			leader, shardLeader := s.findOrderingLeader(), s.nodes[0].node.Ordering().View().Shards[0].Leader
+			lostNode := s.nodes[slices.IndexFunc(s.nodes, func(m *machine) bool { return m.name == shardLeader })]
+			lost := append(drawSubset(s.Scheduler, 2, excludeMachines(s.orderers, []*machine{leader})), leader, lostNode)
+			survivors := excludeMachines(slices.Concat(s.orderers, s.nodes), lost)
+			heal := s.blockLinks(lost[:3], survivors, 1, 1)
+			payment, answer := s.waitForReceipt(lostNode, s.newTransfer(1, 5))
+			var answers []receipt.Receipt
+			s.lookUp(survivors[len(survivors)-1], []*attempt{payment}, func(found []receipt.Receipt) { answers = found })
+			s.runUntil(time.Minute, func() bool { return answers != nil })
+			if err := errors.Join(checkFinal(answer), checkFinal(answers[0])); err != nil {
+				s.failf("the receipts of the lost node and of a survivor: %v", err)
+			}
+			defer s.crash(lost...)()
+			heal()
+			s.requireRefusal("has passed on a final receipt", lost...)
 		},
 		"if the location has seen more than the survivors": func(s *simulation) {
 			defer s.crash(s.orderers[0], s.orderers[1], s.nodes[0])()

@@ -50,15 +50,21 @@ func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.Recover
 	survey, err := forcedrecovery.TakeSurvey(ctx, func(ctx context.Context, round forcedrecovery.Round) (forcedrecovery.Replies, error) {
 		return rpc.AwaitValue(ctx, func(done func(forcedrecovery.Replies)) { s.Recovery.RunRound(round, done) })
 	}, known, names, s.Recovery.DrawRandom())
-	if err == nil {
-		err = s.checkTipsSurvive(ctx, survey.ListLost())
-	}
 	if err != nil {
+		return nil, convertRecoveryError(ctx, err)
+	}
+	// Without a leader no compare-and-swap stops a late call, whose names may since have gone to replacements.
+	for _, name := range names {
+		if err := s.checkConfigVersion(ctx, newProcessTarget(name), survey.GetConfig().GetVersion(), false); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.checkTipsSurvive(ctx, survey.ListLost()); err != nil {
 		return nil, convertRecoveryError(ctx, err)
 	}
 	response := new(pollardv1.RecoverClusterResponse)
 	if survey.HasLeader() {
-		err = s.markLost(ctx, names)
+		err = s.markLost(ctx, names, survey.GetConfig())
 	} else {
 		err = convertRecoveryError(ctx, s.forceRecovery(ctx, survey, response))
 	}
@@ -107,10 +113,13 @@ func (s *Service) checkTipsSurvive(ctx context.Context, lostNames []string) erro
 	return nil
 }
 
-// markLost overrides no rule, and so starts no generation.
-func (s *Service) markLost(ctx context.Context, names []string) error {
+// markLost overrides no rule, and so starts no generation. Only the processes in surveyed are known to be silent.
+func (s *Service) markLost(ctx context.Context, names []string, surveyed *wire.Config) error {
 	_, err := s.changeTarget(ctx, nodesTarget, fmt.Sprint("retire ", names), func(config *wire.Config) error {
 		for _, name := range names {
+			if chain.GetEnrollmentID(config, name) != chain.GetEnrollmentID(surveyed, name) {
+				return connect.Errorf(connect.CodeFailedPrecondition, "%s has been replaced or removed during this call: leave it out", name)
+			}
 			chain.MarkLost(config, name)
 		}
 		return nil
@@ -132,8 +141,9 @@ func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Surv
 	} else if err != nil {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("The history location may know of later final blocks, but could not be read: %v", err))
 	}
-	if auth.CheckCaller(ctx) != nil {
-		return auth.ErrInterrupted
+	// A node with an empty disk knows only the tokens of the genesis.
+	if err := auth.CheckCallerInConfig(ctx, survey.GetConfig()); err != nil {
+		return err
 	}
 	generation, err := survey.Force(ctx, forcedrecovery.LocationState{FinalHeight: progress.FinalHeight, LastGeneration: progress.LastGeneration})
 	if err != nil {

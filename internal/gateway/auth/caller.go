@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -76,6 +78,17 @@ func CheckCaller(ctx context.Context) error {
 		return errUnknownToken
 	}
 	return c.checkExpiry()
+}
+
+// CheckCallerInConfig is CheckCaller against config, which may be newer than any that the node has.
+func CheckCallerInConfig(ctx context.Context, config *wire.Config) error {
+	c, _ := ctx.Value(CallerKey{}).(*Caller)
+	if c != nil && !slices.ContainsFunc(config.GetTokens(), func(token *wire.TokenConfig) bool {
+		return token.GetName() == c.Name && (c.token == nil || bytes.Equal(token.GetHash(), c.token.GetHash()))
+	}) {
+		return errUnknownToken
+	}
+	return CheckCaller(ctx)
 }
 
 // HasRecentConfig reports whether CheckCaller can stand for ConfirmCaller now.

@@ -104,13 +104,14 @@ func (s *Survey) fenceSurvivors(ctx context.Context, retirements *wire.Retiremen
 func (s *Survey) chooseKeptPosition(holder string, finalHeight block.Height) *wire.LogPosition {
 	orderers, last := s.listOrderers(), s.replies[holder].GetState().GetPosition()
 	unaccounted := filterNames(orderers, func(name string) bool { return s.isLost(name) || s.replies[name].GetTail() == nil })
-	isNewlyLostNode := func(name string) bool { return !slices.Contains(orderers, name) && !chain.IsLost(s.config, name) }
-	if len(unaccounted) < chain.ComputeMajority(len(orderers)) || !slices.ContainsFunc(s.lostNames, isNewlyLostNode) {
+	isNode := func(name string) bool { return !slices.Contains(orderers, name) }
+	if len(unaccounted) < chain.ComputeMajority(len(orderers)) || !slices.ContainsFunc(s.lostNames, isNode) {
 		return last
 	}
 	var committedIndex uint64
 	for _, reply := range s.replies {
 		committedIndex = max(committedIndex, reply.GetExposedPosition().GetIndex(), reply.GetTail().GetCommitIndex())
+		finalHeight = max(finalHeight, block.Height(reply.GetReceiptHeight()))
 	}
 	for _, cut := range s.replies[holder].GetTail().GetCuts() {
 		if cut.GetPosition().GetIndex() >= committedIndex && block.Height(cut.GetHeight()) >= finalHeight {

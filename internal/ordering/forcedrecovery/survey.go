@@ -170,6 +170,10 @@ func (s *Survey) CheckSurvivors() error {
 			return fmt.Errorf("%s knows that entry %d of term %d is final, but the longest surviving log, that of %s, ends without it at entry %d of term %d and height %d: %s",
 				name, position.GetIndex(), position.GetTerm(), holder, last.GetIndex(), last.GetTerm(), tail.GetHeight(), RestoreAdvice)
 		}
+		if height := s.replies[name].GetReceiptHeight(); height > tail.GetHeight() {
+			return fmt.Errorf("%s has passed on a final receipt of height %d, but the longest surviving log, that of %s, ends at height %d: %s",
+				name, height, holder, tail.GetHeight(), RestoreAdvice)
+		}
 	}
 	return nil
 }

@@ -125,10 +125,10 @@ func replayTail(checkpoint *wire.ChainSnapshot, entries []*raftpb.Entry, verifie
 	return tail, nil
 }
 
-// countIssuedNumbers grows with each new account and each new epoch.
+// countIssuedNumbers grows with each new account of any asset, and with each new epoch.
 func countIssuedNumbers(view *chain.View) (count uint64) {
 	for shard := range view.Shards {
-		count += view.Shards[shard].AccountCount + uint64(view.Shards[shard].Epoch)
+		count += view.Shards[shard].CountAccounts() + uint64(view.Shards[shard].Epoch)
 	}
 	return count
 }

@@ -300,7 +300,10 @@ type ForcedRecoveryReply struct {
 	// The newest position that the sender knows a node to have exposed.
 	ExposedPosition *LogPosition `protobuf:"bytes,9,opt,name=exposed_position,json=exposedPosition,proto3" json:"exposed_position,omitempty"`
 	// Set by an orderer that is not empty.
-	Tail          *LogTail `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
+	Tail *LogTail `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
+	// Set by a node: the greatest height in the receipts that it has had from any replica since it started. It passes those on to
+	// its callers without waiting for its own view, so this can be above exposed_position.
+	ReceiptHeight uint64 `protobuf:"varint,11,opt,name=receipt_height,json=receiptHeight,proto3" json:"receipt_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +406,13 @@ func (x *ForcedRecoveryReply) GetTail() *LogTail {
 		return x.Tail
 	}
 	return nil
+}
+
+func (x *ForcedRecoveryReply) GetReceiptHeight() uint64 {
+	if x != nil {
+		return x.ReceiptHeight
+	}
+	return 0
 }
 
 // LogTail describes the chain after the last entry of an orderer's log.
@@ -685,7 +695,7 @@ const file_recovery_proto_rawDesc = "" +
 	"STEP_FENCE\x10\x02\x12\x0f\n" +
 	"\vSTEP_APPEND\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STEP_ADOPT\x10\x04\"\xec\x03\n" +
+	"STEP_ADOPT\x10\x04\"\x93\x04\n" +
 	"\x13ForcedRecoveryReply\x12<\n" +
 	"\x04step\x18\x01 \x01(\x0e2(.pollard.wire.ForcedRecoveryRequest.StepR\x04step\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -697,7 +707,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\v2\x1b.pollard.wire.RecoveryReplyR\x05state\x12D\n" +
 	"\x10exposed_position\x18\t \x01(\v2\x19.pollard.wire.LogPositionR\x0fexposedPosition\x12)\n" +
 	"\x04tail\x18\n" +
-	" \x01(\v2\x15.pollard.wire.LogTailR\x04tail\"\x9c\x01\n" +
+	" \x01(\v2\x15.pollard.wire.LogTailR\x04tail\x12%\n" +
+	"\x0ereceipt_height\x18\v \x01(\x04R\rreceiptHeight\"\x9c\x01\n" +
 	"\aLogTail\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12!\n" +

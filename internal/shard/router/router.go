@@ -4,11 +4,12 @@
 // A leader answers a forward only once, with a pending receipt that names a block. The router then
 // watches the chain for that block, so the outcome reaches the caller even if the leader has died.
 //
-// Every function in this package runs on Options.Loop.
+// Every function in this package but GetReceiptHeight runs on Options.Loop.
 package router
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -65,6 +66,8 @@ type Router struct {
 	config *wire.Config
 	// lastID starts at a random value, so that a reply to an earlier incarnation matches no request.
 	lastID uint64
+	// receiptHeight is the greatest height in a reply's receipts, which status may not have reached.
+	receiptHeight atomic.Uint64
 
 	// submissions are in the order of their arrival, and include finished ones for a while.
 	submissions []*submission
@@ -123,6 +126,7 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 			r.directReplyTime = r.Loop.Now()
 		}
 		updates, err = receipt.DecodeUpdates(message.GetUpdates())
+		r.recordReceiptHeight(updates)
 		switch id := message.GetId(); {
 		case err != nil:
 		case message.GetNeedsRenewal():
@@ -145,6 +149,7 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 					updates[index].HoldEndingHeight = block.Height(message.GetHoldEndingHeight())
 				}
 			}
+			r.recordReceiptHeight(updates)
 			r.handleReadReply(message.GetId(), reply{updates: updates, isPartial: message.GetIsPartial()})
 		}
 	case *wire.QueryReply:
@@ -154,6 +159,19 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		r.Logger.Warn("ignored a malformed reply", "from", from, "error", err)
 	}
 }
+
+func (r *Router) recordReceiptHeight(updates []receipt.Update) {
+	var height block.Height
+	for index := range updates {
+		height = max(height, updates[index].Height, updates[index].HoldEndingHeight)
+	}
+	if height > r.GetReceiptHeight() {
+		r.receiptHeight.Store(uint64(height))
+	}
+}
+
+// GetReceiptHeight returns the greatest height that a replica has reported as final to this router. It may run on any goroutine.
+func (r *Router) GetReceiptHeight() block.Height { return block.Height(r.receiptHeight.Load()) }
 
 // postponeResend handles a leader's report that the forward with id is still in progress. The next resend
 // waits as after minAttemptCount attempts, at least.
