@@ -66,31 +66,33 @@ func (b adminBackend) newRecoveryService() *admin.Service {
 	return service
 }
 
-// startRecovery runs the steps of `pollard cluster recover` through the surviving nodes. It passes a refusal to handleRefusal,
-// which reports whether to repeat the command.
 func (s *simulation) startRecovery(lost []*machine, handleRefusal func(error) bool) {
+	s.startOperatorTask("recovery", func(o operator) { o.runRecovery(lost, handleRefusal) })
+}
+
+// runRecovery runs the steps of `pollard cluster recover` through the surviving nodes. It passes a refusal to handleRefusal,
+// which reports whether to repeat the command.
+func (o operator) runRecovery(lost []*machine, handleRefusal func(error) bool) {
 	request := new(pollardv1.RecoverClusterRequest)
 	for _, m := range lost {
 		request.Lost = append(request.Lost, m.name)
 	}
-	s.startOperatorTask("recovery", func(o operator) {
-		var response *pollardv1.RecoverClusterResponse
-		o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
-			if slices.ContainsFunc(lost, func(m *machine) bool { return m.node == backend.node }) {
-				return fmt.Errorf("%s is lost", backend.node.Name())
-			}
-			response, err = backend.newRecoveryService().RecoverCluster(ctx, request)
-			if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeInvalidArgument) && !handleRefusal(err) {
-				return nil
-			} else if missing := response.GetMissingReplacements(); len(missing) > 0 {
-				return fmt.Errorf("%v have no replacement", missing)
-			}
-			return err
-		})
-		for _, replacement := range response.GetReplacements() {
-			callAdmin(o, (*admin.Service).RegisterProcess, replacement)
+	var response *pollardv1.RecoverClusterResponse
+	o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
+		if slices.ContainsFunc(lost, func(m *machine) bool { return m.node == backend.node }) {
+			return fmt.Errorf("%s is lost", backend.node.Name())
 		}
+		response, err = backend.newRecoveryService().RecoverCluster(ctx, request)
+		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeInvalidArgument) && !handleRefusal(err) {
+			return nil
+		} else if missing := response.GetMissingReplacements(); len(missing) > 0 {
+			return fmt.Errorf("%v have no replacement", missing)
+		}
+		return err
 	})
+	for _, replacement := range response.GetReplacements() {
+		callAdmin(o, (*admin.Service).RegisterProcess, replacement)
+	}
 }
 
 func (s *simulation) waitForOperator() { s.waitUntilResolved(func() string { return s.operatorTask }) }
@@ -280,6 +282,33 @@ func TestRecoveryThatIsInterruptedAtAnyStepCanBeRepeated(t *testing.T) {
 		s.requireFinality(survivors[len(survivors)-1], s.listShards())
 		s.requireNewGeneration(0, survivors[len(survivors)-1])
 		s.replaceMachines(region...)
+	})
+}
+
+func TestConcurrentRecoveriesEnd(t *testing.T) {
+	t.Parallel()
+	runLossScenario(t, func(s *simulation) {
+		lost := s.loseOrderingMajority()
+		s.startReplacements(lost...)
+		s.network.DuplicateProbability, s.network.DelayProbability, s.network.MaxDelay = 0.1, 0.1, 100*time.Millisecond
+		// A command that follows the other's registrations finds that the names answer.
+		isRepeated := func(refusal error) bool { return strings.Contains(refusal.Error(), "no answer from") }
+		s.runOperatorTask("two recoveries", func(o operator) {
+			isOtherRunning := true
+			stopOther := s.startOperator(func(other operator) { other.runRecovery(lost, isRepeated) }, func() { isOtherRunning = false })
+			defer stopOther()
+			o.runRecovery(lost, isRepeated)
+			for isOtherRunning && o.sleep(100*time.Millisecond) {
+			}
+		})
+		s.network.DuplicateProbability, s.network.DelayProbability = 0, 0
+		s.requireRecovery()
+		s.requireNewGeneration(0, s.nodes[0])
+		if s.observeNodes(); slices.ContainsFunc(lost, func(m *machine) bool {
+			return chain.IsLost(s.config, m.name) || chain.GetEnrollmentID(s.config, m.name) != m.enrollmentID
+		}) {
+			s.failf("the orderers are %v, expected the replacements to be registered", s.config.GetOrderers())
+		}
 	})
 }
 

@@ -34,20 +34,28 @@ type operator struct {
 // startOperatorTask does nothing while another task runs. A task continues until it has succeeded.
 func (s *simulation) startOperatorTask(name string, task func(operator)) (undo func()) {
 	if s.operatorTask == "" {
-		resume, stop := iter.Pull(func(sleep func(time.Duration) bool) { task(operator{s, sleep}) })
-		var step func()
-		step = func() {
-			if delay, isSleeping := resume(); isSleeping {
-				s.AfterFunc(delay, step)
-			} else {
-				s.operatorTask = ""
-				s.logger.Info("operator finished: " + name)
-			}
-		}
-		s.operatorTask, s.stopOperator = name, stop
-		step()
+		s.operatorTask = name
+		s.stopOperator = s.startOperator(task, func() {
+			s.operatorTask = ""
+			s.logger.Info("operator finished: " + name)
+		})
 	}
 	return func() {}
+}
+
+// startOperator calls done once task has returned.
+func (s *simulation) startOperator(task func(operator), done func()) (stop func()) {
+	resume, stop := iter.Pull(func(sleep func(time.Duration) bool) { task(operator{s, sleep}) })
+	var step func()
+	step = func() {
+		if delay, isSleeping := resume(); isSleeping {
+			s.AfterFunc(delay, step)
+		} else {
+			done()
+		}
+	}
+	step()
+	return stop
 }
 
 // retryCall makes a call through random nodes until it succeeds.
