@@ -405,6 +405,28 @@ func TestRecoveryIsRefused(t *testing.T) {
 	}
 }
 
+func TestRecoveryThroughAReplacementRegistersTheOtherOne(t *testing.T) {
+	t.Parallel()
+	runLossScenario(t, func(s *simulation) {
+		lost, _ := s.loseMajority()
+		s.startReplacements(lost...)
+		defer s.blockLinks(lost[:1], lost[1:], 1, 1)() // Neither knows the other's address.
+		s.runFor(time.Second)
+		s.runOperatorTask("recovery", func(o operator) {
+			ctx, cancel := context.WithCancel(context.Background())
+			defer cancel()
+			service := adminBackend{o, lost[0].node, lost[0].process, cancel}.newRecoveryService()
+			response, err := service.RecoverCluster(ctx, &pollardv1.RecoverClusterRequest{Lost: []string{lost[0].name, lost[1].name}})
+			if len(response.GetReplacements()) != len(lost) {
+				s.failf("the recovery returns {%v} and %v, expected both replacements", response, err)
+			}
+			for _, replacement := range response.GetReplacements() {
+				callAdmin(o, (*admin.Service).RegisterProcess, replacement)
+			}
+		})
+	})
+}
+
 func TestOneCommandRepairsAShardThatHasLostItsMajority(t *testing.T) {
 	t.Parallel()
 	runLossScenario(t, func(s *simulation) {

@@ -50,7 +50,8 @@ func (p *Participant) RunRound(round Round, done func(Replies)) {
 			if p.exchanges[id] == nil {
 				return false
 			}
-			if current.age += resendInterval; current.isComplete() || current.age >= roundTimeout {
+			current.age += resendInterval
+			if current.isComplete() || current.age >= roundTimeout {
 				current.finish()
 				return false
 			}
@@ -78,7 +79,8 @@ func (e *exchange) addReply(sender string, reply *wire.ForcedRecoveryReply) {
 	if e == nil || !slices.Contains(e.recipients, sender) {
 		return
 	}
-	if e.replies[sender] = reply; e.isComplete() {
+	e.replies[sender] = reply
+	if e.isComplete() {
 		e.finish()
 	}
 }

@@ -44,7 +44,7 @@ type Participant struct {
 	savedRecord *wire.Retirements
 	committer   *groupcommit.Committer
 	// probeAnswers has the answers to this process's probes, by attempt.
-	probeAnswers map[uint64][]*wire.Enrollment
+	probeAnswers map[uint64][]*wire.ProbeAnswer
 	exchanges    map[uint64]*exchange
 }
 
@@ -53,7 +53,7 @@ const maxProbedAttempts = 64
 
 // NewParticipant reads the stored retirements. It blocks on the disk.
 func NewParticipant(options Options) *Participant {
-	p := &Participant{Options: options, probeAnswers: map[uint64][]*wire.Enrollment{}, exchanges: map[uint64]*exchange{}}
+	p := &Participant{Options: options, probeAnswers: map[uint64][]*wire.ProbeAnswer{}, exchanges: map[uint64]*exchange{}}
 	p.committer = groupcommit.New(p.saveRecord)
 	var err error
 	// That is equivalent to an old disk: the chain and the other processes have the retirements too.
@@ -65,7 +65,8 @@ func NewParticipant(options Options) *Participant {
 }
 
 func (p *Participant) setRecord(record *wire.Retirements) {
-	if p.record.Store(record); p.RefusePeers != nil {
+	p.record.Store(record)
+	if p.RefusePeers != nil {
 		p.RefusePeers(record)
 	}
 }
@@ -138,9 +139,14 @@ func (p *Participant) handleReply(sender string, reply *wire.ForcedRecoveryReply
 	if len(p.probeAnswers) > maxProbedAttempts {
 		clear(p.probeAnswers) // Each survey repeats its probes.
 	}
-	if answers, answer := p.probeAnswers[reply.GetAttempt()], (&wire.Enrollment{Name: sender, Id: reply.GetEnrollmentId()}); !containsEnrollment(answers, answer) {
+	answers, answer := p.probeAnswers[reply.GetAttempt()], newProbeAnswer(sender, reply)
+	if !containsMessage(answers, answer) {
 		p.probeAnswers[reply.GetAttempt()] = append(answers, answer)
 	}
+}
+
+func newProbeAnswer(sender string, reply *wire.ForcedRecoveryReply) *wire.ProbeAnswer {
+	return &wire.ProbeAnswer{Enrollment: &wire.Enrollment{Name: sender, Id: reply.GetEnrollmentId()}, Registration: reply.GetRegistration()}
 }
 
 // storeRetirements calls done once the record includes added and is durable. After a failed write it does not.

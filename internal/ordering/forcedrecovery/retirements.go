@@ -51,15 +51,15 @@ func saveRetirements(filesystem vfs.FS, directory string, record *wire.Retiremen
 	return disk.Rename(filesystem, path+".tmp", path)
 }
 
-func containsEnrollment(enrollments []*wire.Enrollment, enrollment *wire.Enrollment) bool {
-	return slices.ContainsFunc(enrollments, func(other *wire.Enrollment) bool { return proto.Equal(other, enrollment) })
+func containsMessage[T proto.Message](messages []T, message T) bool {
+	return slices.ContainsFunc(messages, func(other T) bool { return proto.Equal(other, message) })
 }
 
 // mergeRetirements modifies neither argument. Of two attempts with one term, it keeps that of record.
 func mergeRetirements(record, other *wire.Retirements) *wire.Retirements {
 	merged := proto.CloneOf(record)
 	for _, enrollment := range other.GetEnrollments() {
-		if !containsEnrollment(merged.GetEnrollments(), enrollment) {
+		if !containsMessage(merged.GetEnrollments(), enrollment) {
 			merged.Enrollments = append(merged.Enrollments, enrollment)
 		}
 	}

@@ -105,12 +105,24 @@ func (s *Survey) getEnrollment(name string) *wire.Enrollment {
 	return &wire.Enrollment{Name: name, Id: chain.GetEnrollmentID(s.config, name)}
 }
 
+// listAnswers returns the answers under name to the coordinator and to any probe. Two replacements do not know each other's addresses.
+func (s *Survey) listAnswers(name string) (answers []*wire.ProbeAnswer) {
+	if s.hasReplied(name) {
+		answers = append(answers, newProbeAnswer(name, s.replies[name]))
+	}
+	for _, prober := range s.listMembers() {
+		answers = append(answers, s.replies[prober].GetProbeAnswers()...)
+	}
+	return slices.DeleteFunc(answers, func(answer *wire.ProbeAnswer) bool { return answer.GetEnrollment().GetName() != name })
+}
+
 // checkSilence accepts an answer under a lost name only from a replacement, which has another enrollment ID.
 func (s *Survey) checkSilence() error {
 	for _, name := range s.lostNames {
-		lost := s.getEnrollment(name)
-		hasAnswered := func(prober string) bool { return containsEnrollment(s.replies[prober].GetProbeAnswers(), lost) }
-		if s.hasReplied(name) && s.replies[name].GetEnrollmentId() == lost.GetId() || slices.ContainsFunc(s.listMembers(), hasAnswered) {
+		isLost := func(answer *wire.ProbeAnswer) bool {
+			return answer.GetEnrollment().GetId() == s.getEnrollment(name).GetId()
+		}
+		if slices.ContainsFunc(s.listAnswers(name), isLost) {
 			return fmt.Errorf("%s answers, so it is not lost: leave it out, or stop it for good. A replacement needs a certificate from 'pollard issue %[1]s --replace'", name)
 		}
 	}
@@ -137,8 +149,10 @@ func (s *Survey) HasLeader() bool {
 
 // ListReplacements returns the registration of each process that runs under a lost name.
 func (s *Survey) ListReplacements() (registrations [][]byte) {
-	for _, name := range filterNames(s.lostNames, s.hasReplied) {
-		registrations = append(registrations, s.replies[name].GetRegistration())
+	for _, name := range s.lostNames {
+		if answers := s.listAnswers(name); len(answers) > 0 {
+			registrations = append(registrations, answers[0].GetRegistration())
+		}
 	}
 	return registrations
 }

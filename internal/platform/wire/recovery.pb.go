@@ -295,7 +295,7 @@ type ForcedRecoveryReply struct {
 	Registration []byte       `protobuf:"bytes,5,opt,name=registration,proto3" json:"registration,omitempty"`
 	Retirements  *Retirements `protobuf:"bytes,6,opt,name=retirements,proto3" json:"retirements,omitempty"`
 	// The processes that have answered the sender's probes of this attempt.
-	ProbeAnswers []*Enrollment  `protobuf:"bytes,7,rep,name=probe_answers,json=probeAnswers,proto3" json:"probe_answers,omitempty"`
+	ProbeAnswers []*ProbeAnswer `protobuf:"bytes,7,rep,name=probe_answers,json=probeAnswers,proto3" json:"probe_answers,omitempty"`
 	State        *RecoveryReply `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// The newest position that the sender knows a node to have exposed.
 	ExposedPosition *LogPosition `protobuf:"bytes,9,opt,name=exposed_position,json=exposedPosition,proto3" json:"exposed_position,omitempty"`
@@ -380,7 +380,7 @@ func (x *ForcedRecoveryReply) GetRetirements() *Retirements {
 	return nil
 }
 
-func (x *ForcedRecoveryReply) GetProbeAnswers() []*Enrollment {
+func (x *ForcedRecoveryReply) GetProbeAnswers() []*ProbeAnswer {
 	if x != nil {
 		return x.ProbeAnswers
 	}
@@ -415,6 +415,59 @@ func (x *ForcedRecoveryReply) GetReceiptHeight() uint64 {
 	return 0
 }
 
+// ProbeAnswer has the fields of a ForcedRecoveryReply that identify its sender.
+type ProbeAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enrollment    *Enrollment            `protobuf:"bytes,1,opt,name=enrollment,proto3" json:"enrollment,omitempty"`
+	Registration  []byte                 `protobuf:"bytes,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeAnswer) Reset() {
+	*x = ProbeAnswer{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeAnswer) ProtoMessage() {}
+
+func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeAnswer.ProtoReflect.Descriptor instead.
+func (*ProbeAnswer) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProbeAnswer) GetEnrollment() *Enrollment {
+	if x != nil {
+		return x.Enrollment
+	}
+	return nil
+}
+
+func (x *ProbeAnswer) GetRegistration() []byte {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
 // LogTail describes the chain after the last entry of an orderer's log.
 type LogTail struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -430,7 +483,7 @@ type LogTail struct {
 
 func (x *LogTail) Reset() {
 	*x = LogTail{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +495,7 @@ func (x *LogTail) String() string {
 func (*LogTail) ProtoMessage() {}
 
 func (x *LogTail) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +508,7 @@ func (x *LogTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTail.ProtoReflect.Descriptor instead.
 func (*LogTail) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogTail) GetHeight() uint64 {
@@ -497,7 +550,7 @@ type LogCut struct {
 
 func (x *LogCut) Reset() {
 	*x = LogCut{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +562,7 @@ func (x *LogCut) String() string {
 func (*LogCut) ProtoMessage() {}
 
 func (x *LogCut) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +575,7 @@ func (x *LogCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCut.ProtoReflect.Descriptor instead.
 func (*LogCut) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogCut) GetPosition() *LogPosition {
@@ -550,7 +603,7 @@ type Enrollment struct {
 
 func (x *Enrollment) Reset() {
 	*x = Enrollment{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +615,7 @@ func (x *Enrollment) String() string {
 func (*Enrollment) ProtoMessage() {}
 
 func (x *Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +628,7 @@ func (x *Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
 func (*Enrollment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Enrollment) GetName() string {
@@ -608,7 +661,7 @@ type Retirements struct {
 
 func (x *Retirements) Reset() {
 	*x = Retirements{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +673,7 @@ func (x *Retirements) String() string {
 func (*Retirements) ProtoMessage() {}
 
 func (x *Retirements) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +686,7 @@ func (x *Retirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirements.ProtoReflect.Descriptor instead.
 func (*Retirements) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retirements) GetEnrollments() []*Enrollment {
@@ -695,20 +748,25 @@ const file_recovery_proto_rawDesc = "" +
 	"STEP_FENCE\x10\x02\x12\x0f\n" +
 	"\vSTEP_APPEND\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STEP_ADOPT\x10\x04\"\x93\x04\n" +
+	"STEP_ADOPT\x10\x04\"\x94\x04\n" +
 	"\x13ForcedRecoveryReply\x12<\n" +
 	"\x04step\x18\x01 \x01(\x0e2(.pollard.wire.ForcedRecoveryRequest.StepR\x04step\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
 	"\renrollment_id\x18\x04 \x01(\tR\fenrollmentId\x12\"\n" +
 	"\fregistration\x18\x05 \x01(\fR\fregistration\x12;\n" +
-	"\vretirements\x18\x06 \x01(\v2\x19.pollard.wire.RetirementsR\vretirements\x12=\n" +
-	"\rprobe_answers\x18\a \x03(\v2\x18.pollard.wire.EnrollmentR\fprobeAnswers\x121\n" +
+	"\vretirements\x18\x06 \x01(\v2\x19.pollard.wire.RetirementsR\vretirements\x12>\n" +
+	"\rprobe_answers\x18\a \x03(\v2\x19.pollard.wire.ProbeAnswerR\fprobeAnswers\x121\n" +
 	"\x05state\x18\b \x01(\v2\x1b.pollard.wire.RecoveryReplyR\x05state\x12D\n" +
 	"\x10exposed_position\x18\t \x01(\v2\x19.pollard.wire.LogPositionR\x0fexposedPosition\x12)\n" +
 	"\x04tail\x18\n" +
 	" \x01(\v2\x15.pollard.wire.LogTailR\x04tail\x12%\n" +
-	"\x0ereceipt_height\x18\v \x01(\x04R\rreceiptHeight\"\x9c\x01\n" +
+	"\x0ereceipt_height\x18\v \x01(\x04R\rreceiptHeight\"k\n" +
+	"\vProbeAnswer\x128\n" +
+	"\n" +
+	"enrollment\x18\x01 \x01(\v2\x18.pollard.wire.EnrollmentR\n" +
+	"enrollment\x12\"\n" +
+	"\fregistration\x18\x02 \x01(\fR\fregistration\"\x9c\x01\n" +
 	"\aLogTail\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12!\n" +
@@ -742,45 +800,47 @@ func file_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_recovery_proto_goTypes = []any{
 	(ForcedRecoveryRequest_Step)(0), // 0: pollard.wire.ForcedRecoveryRequest.Step
 	(*PresencePoll)(nil),            // 1: pollard.wire.PresencePoll
 	(*PresenceReply)(nil),           // 2: pollard.wire.PresenceReply
 	(*ForcedRecoveryRequest)(nil),   // 3: pollard.wire.ForcedRecoveryRequest
 	(*ForcedRecoveryReply)(nil),     // 4: pollard.wire.ForcedRecoveryReply
-	(*LogTail)(nil),                 // 5: pollard.wire.LogTail
-	(*LogCut)(nil),                  // 6: pollard.wire.LogCut
-	(*Enrollment)(nil),              // 7: pollard.wire.Enrollment
-	(*Retirements)(nil),             // 8: pollard.wire.Retirements
-	nil,                             // 9: pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
-	(*LogPosition)(nil),             // 10: pollard.wire.LogPosition
-	(*ForcedRecovery)(nil),          // 11: pollard.wire.ForcedRecovery
-	(*RecoveryReply)(nil),           // 12: pollard.wire.RecoveryReply
-	(*Config)(nil),                  // 13: pollard.wire.Config
+	(*ProbeAnswer)(nil),             // 5: pollard.wire.ProbeAnswer
+	(*LogTail)(nil),                 // 6: pollard.wire.LogTail
+	(*LogCut)(nil),                  // 7: pollard.wire.LogCut
+	(*Enrollment)(nil),              // 8: pollard.wire.Enrollment
+	(*Retirements)(nil),             // 9: pollard.wire.Retirements
+	nil,                             // 10: pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
+	(*LogPosition)(nil),             // 11: pollard.wire.LogPosition
+	(*ForcedRecovery)(nil),          // 12: pollard.wire.ForcedRecovery
+	(*RecoveryReply)(nil),           // 13: pollard.wire.RecoveryReply
+	(*Config)(nil),                  // 14: pollard.wire.Config
 }
 var file_recovery_proto_depIdxs = []int32{
 	0,  // 0: pollard.wire.ForcedRecoveryRequest.step:type_name -> pollard.wire.ForcedRecoveryRequest.Step
-	8,  // 1: pollard.wire.ForcedRecoveryRequest.retirements:type_name -> pollard.wire.Retirements
-	9,  // 2: pollard.wire.ForcedRecoveryRequest.incarnations:type_name -> pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
-	10, // 3: pollard.wire.ForcedRecoveryRequest.last_position:type_name -> pollard.wire.LogPosition
-	10, // 4: pollard.wire.ForcedRecoveryRequest.kept_position:type_name -> pollard.wire.LogPosition
-	11, // 5: pollard.wire.ForcedRecoveryRequest.command:type_name -> pollard.wire.ForcedRecovery
+	9,  // 1: pollard.wire.ForcedRecoveryRequest.retirements:type_name -> pollard.wire.Retirements
+	10, // 2: pollard.wire.ForcedRecoveryRequest.incarnations:type_name -> pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
+	11, // 3: pollard.wire.ForcedRecoveryRequest.last_position:type_name -> pollard.wire.LogPosition
+	11, // 4: pollard.wire.ForcedRecoveryRequest.kept_position:type_name -> pollard.wire.LogPosition
+	12, // 5: pollard.wire.ForcedRecoveryRequest.command:type_name -> pollard.wire.ForcedRecovery
 	0,  // 6: pollard.wire.ForcedRecoveryReply.step:type_name -> pollard.wire.ForcedRecoveryRequest.Step
-	8,  // 7: pollard.wire.ForcedRecoveryReply.retirements:type_name -> pollard.wire.Retirements
-	7,  // 8: pollard.wire.ForcedRecoveryReply.probe_answers:type_name -> pollard.wire.Enrollment
-	12, // 9: pollard.wire.ForcedRecoveryReply.state:type_name -> pollard.wire.RecoveryReply
-	10, // 10: pollard.wire.ForcedRecoveryReply.exposed_position:type_name -> pollard.wire.LogPosition
-	5,  // 11: pollard.wire.ForcedRecoveryReply.tail:type_name -> pollard.wire.LogTail
-	13, // 12: pollard.wire.LogTail.config:type_name -> pollard.wire.Config
-	6,  // 13: pollard.wire.LogTail.cuts:type_name -> pollard.wire.LogCut
-	10, // 14: pollard.wire.LogCut.position:type_name -> pollard.wire.LogPosition
-	7,  // 15: pollard.wire.Retirements.enrollments:type_name -> pollard.wire.Enrollment
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 7: pollard.wire.ForcedRecoveryReply.retirements:type_name -> pollard.wire.Retirements
+	5,  // 8: pollard.wire.ForcedRecoveryReply.probe_answers:type_name -> pollard.wire.ProbeAnswer
+	13, // 9: pollard.wire.ForcedRecoveryReply.state:type_name -> pollard.wire.RecoveryReply
+	11, // 10: pollard.wire.ForcedRecoveryReply.exposed_position:type_name -> pollard.wire.LogPosition
+	6,  // 11: pollard.wire.ForcedRecoveryReply.tail:type_name -> pollard.wire.LogTail
+	8,  // 12: pollard.wire.ProbeAnswer.enrollment:type_name -> pollard.wire.Enrollment
+	14, // 13: pollard.wire.LogTail.config:type_name -> pollard.wire.Config
+	7,  // 14: pollard.wire.LogTail.cuts:type_name -> pollard.wire.LogCut
+	11, // 15: pollard.wire.LogCut.position:type_name -> pollard.wire.LogPosition
+	8,  // 16: pollard.wire.Retirements.enrollments:type_name -> pollard.wire.Enrollment
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -796,7 +856,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

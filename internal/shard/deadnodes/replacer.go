@@ -111,9 +111,11 @@ func (r *Replacer) isActive(view *chain.View) bool {
 
 func (r *Replacer) tick() bool {
 	view := r.Chain.View()
-	if r.passiveTicks++; !r.isActive(view) {
+	r.passiveTicks++
+	if !r.isActive(view) {
 		// An election of the orderers must not restart every timeout.
-		if r.replies = nil; r.passiveTicks <= takeoverTicks {
+		r.replies = nil
+		if r.passiveTicks <= takeoverTicks {
 			r.silences = nil
 		}
 		return true
@@ -143,7 +145,8 @@ func (r *Replacer) endPoll(config *wire.Config) {
 	r.excluded = nil
 	for _, node := range chain.ListExpectedNodes(config) {
 		name := node.GetName()
-		if silences[name] = 0; !isHeard[name] {
+		silences[name] = 0
+		if !isHeard[name] {
 			silences[name] = r.silences[name] + pollInterval
 		}
 		if reply := r.replies[name]; reply == nil || reply.GetIsDiskLow() {
@@ -179,7 +182,8 @@ func (r *Replacer) maybeStartStep() {
 	r.GetReplicaReports(placement.ReportTimeout, func(leaderReports []*wire.ReplicaReport) {
 		r.Chain.ReadIndex(func(_ block.Height, err error) {
 			r.Loop.Post(func() {
-				if r.isStepping = err == nil; err == nil {
+				r.isStepping = err == nil
+				if err == nil {
 					r.pollReplicas(placement.NewSurvey(config, leaderReports, r.Chain.View()))
 				}
 			})
@@ -213,7 +217,8 @@ func (r *Replacer) proposeStep(survey *placement.Survey) {
 	change := &wire.ConfigChange{PreviousVersion: current.GetVersion(), Config: next}
 	r.Chain.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(err error) {
 		r.Loop.Post(func() {
-			if r.isStepping = false; err != nil {
+			r.isStepping = false
+			if err != nil {
 				r.Logger.Debug("a step of the replacement of dead nodes was not committed", "error", err)
 				return
 			}

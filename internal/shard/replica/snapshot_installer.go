@@ -32,7 +32,8 @@ func (i *snapshotInstaller) tick() {
 		i.neededTicks = 0
 		return
 	}
-	if i.neededTicks++; i.neededTicks <= waitTicks || i.env.ticks < i.nextTick {
+	i.neededTicks++
+	if i.neededTicks <= waitTicks || i.env.ticks < i.nextTick {
 		return
 	}
 	i.nextTick = i.env.ticks + copyRetryTicks
