@@ -39,12 +39,24 @@ that loses its disk later dials the genesis addresses, at which retired processe
 
 The simulator found one fault of liveness in 100 seeds of interruptions. The command waited for its generation with five reads of the chain, which took 88 s on the delayed network. It now polls the node's view for 10 s.
 
+## What a second reader found
+
+| Fault | Fix |
+| --- | --- |
+| The cut counted only the accounts of the genesis asset, since assets were built at the same time. A cut-off majority could issue another asset's account ID again | It counts all assets |
+| The cut was skipped for a node that the log already marks as lost. But the lost majority may have replaced that very entry | Any lost node counts. For one that never got the chain again, the cut removes nothing that was exposed |
+| A node passes on a replica's final receipt, for a lookup or a resend, without waiting for its own view. So a survivor's client could have a receipt that the recovery dropped | Each router keeps the greatest such height in memory, and the checks and the cut use it. Waiting for the view would outlast a restart too, but would delay receipt reads, and leave a node without orderers unable to answer |
+| With a leader, the names were retired as the configuration had them after the survey, so a concurrent command could retire the replacements. Without one, a late call could | The enrollment IDs must be those of the survey, and both paths check `Pollard-Config-Version`. That adds one survey of 1.5 s to a forced recovery |
+| A node with an empty disk knows the tokens of the genesis, and accepted a revoked one | The token must also be in the longest log's configuration |
+| `issue --replace` puts a replaced node into `client.json`, so it may coordinate, and it knows no other replacement's address. That one stayed unregistered and lost the chain | The answers to the other processes' probes carry the registration |
+
+Only the last one showed on real processes. The others came from reading, and each has a test that failed first.
+
 ## What remains
 
-- What only a lost node has reported as final, and no surviving log has, is lost. The new generation keeps its IDs from being used again.
+- What only a lost node has recorded as final is lost if no surviving log has it, or if it follows the cut. The new generation keeps its IDs from being used again.
 - If a node has seen more than the surviving logs hold, the command refuses, and the way out is a restore from the disks.
 - A survivor that loses its disk while a retired majority of the orderers runs can hear those first. If it is a node, and takes a block from them, the orderers halt as after any fork.
-- Without an ordering majority, a node checks the token against the last configuration that it knows.
 - A height of the old generation counts as shared up to the end of the kept log, although a cut-off majority may have ordered other blocks at its last heights.
 
 ## Evidence
