@@ -36,6 +36,7 @@ saves a third of the rounds' messages.
 | --- | --- | --- |
 | The read of an operation does not wait for the next batch: p50 with details, on saturated cores | 14.5 ms | 12.0 ms |
 | The interval grows with the shard requests: a balance with 64 shards, two runs each | 7.3 and 7.8 µs, p50 4 ms | 6.6 and 6.4 µs, p50 6 ms |
+| A query's accounts are prefetched together: the store's share of a balance in calls of 50, from profiles | 0.36 µs | 0.07 µs |
 
 The second was measured with intervals of up to 12 ms. The limit is 8 ms, to keep the p99 below 20.
 

@@ -111,3 +111,20 @@ func sumBytes(addresses []*byte) (sum byte) {
 	}
 	return sum
 }
+
+// GetAccounts sets accounts[i] to GetAccount(indexes[i]). Their cache misses overlap.
+func (s *State) GetAccounts(indexes []uint64, accounts []Account) {
+	p := prefetcher{state: s, array: &s.accounts}
+	for first := 0; first < len(indexes); first += prefetchBatchSize {
+		batch := indexes[first:min(first+prefetchBatchSize, len(indexes))]
+		for _, index := range batch {
+			if index < s.accountCount && !s.accounts.isPartial() {
+				p.addRecord(index)
+			}
+		}
+		p.loadRecords()
+		for position, index := range batch {
+			accounts[first+position] = s.GetAccount(index)
+		}
+	}
+}

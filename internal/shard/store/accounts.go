@@ -115,9 +115,7 @@ func (s *Store) GetAccountsAt(indexes []uint64, number block.Number) ([]state.Ac
 	accounts, isTip := make([]state.Account, len(indexes)), false
 	err := s.readState(number, func(state *state.State) {
 		isTip = number == s.tip.Header.Number
-		for position, accountIndex := range indexes {
-			accounts[position] = state.GetAccount(accountIndex)
-		}
+		state.GetAccounts(indexes, accounts)
 	})
 	if err == nil && !isTip {
 		err = s.ForEachRead(len(indexes), func(position int) (err error) {
