@@ -19,3 +19,9 @@ plugins:
       - pollard.v1.GetTransfersResponse
       - pollard.v1.GetAccountsRequest
       - pollard.v1.GetAccountsResponse
+      - pollard.v1.ListEntriesResponse
+      - pollard.v1.WatchTransfersResponse
+      - pollard.v1.ExportAccountsResponse
+      - pollard.v1.ListRawBlocksResponse
+      - pollard.v1.ListHoldsResponse
+      - pollard.v1.ListEntriesRequest

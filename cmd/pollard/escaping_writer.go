@@ -1,8 +1,10 @@
 package main
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
+	"math/bits"
 	"sync"
 	"unicode"
 	"unicode/utf8"
@@ -28,10 +30,7 @@ func (w *escapingWriter) Write(data []byte) (int, error) {
 	var escaped []byte
 	start, end := 0, 0
 	for end < len(text) {
-		if character := text[end]; character >= ' ' && character <= '~' || character == '\n' || character == '\t' {
-			end++
-			continue
-		}
+		end += countPlainBytes(text[end:])
 		if !utf8.FullRune(text[end:]) {
 			break
 		}
@@ -51,4 +50,27 @@ func (w *escapingWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+// countPlainBytes returns the length of the prefix of text that has only printable ASCII, tabs and line feeds.
+// It tests eight bytes at a time, since an export has gigabytes.
+func countPlainBytes(text []byte) (count int) {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	for count < len(text) {
+		if len(text)-count >= 8 {
+			// The lowest bit of mask is that of the first byte below ' ' or above '~'.
+			word := binary.LittleEndian.Uint64(text[count:])
+			mask := (word | (word - ' '*lowBits) | (word + lowBits)) & highBits
+			if mask == 0 {
+				count += 8
+				continue
+			}
+			count += bits.TrailingZeros64(mask) / 8
+		}
+		if character := text[count]; (character < ' ' || character > '~') && character != '\n' && character != '\t' {
+			break
+		}
+		count++
+	}
+	return count
 }

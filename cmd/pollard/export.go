@@ -18,6 +18,9 @@ var exportColumns = []string{
 	"monthly_debit_limit", "daily_credit_limit", "monthly_credit_limit", "max_balance", "code", "freeze_cause_bits", "asset",
 }
 
+// leadingColumnCount is the number of columns that differ between most accounts.
+const leadingColumnCount = 5
+
 func init() {
 	command := &cobra.Command{
 		Use:   "export",
@@ -59,6 +62,9 @@ type accountWriter struct {
 	// noValue is the text of a limit that is not set.
 	noValue string
 	buffer  []byte
+	// lastAttributesText is the text of lastAttributes, or nil before the first row.
+	lastAttributes     accountAttributes
+	lastAttributesText []byte
 
 	accountCount uint64
 	// sums has the balances less the debts of each asset. The first account, and so the first element, is of the genesis asset.
@@ -88,28 +94,14 @@ func newAccountWriter(output, progress io.Writer, isJSON bool) *accountWriter {
 func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 	buffer := w.buffer
 	for index := range accounts {
-		account, separators := &accounts[index], w.separators
-		for _, value := range [...]uint64{account.ID, account.Balance, account.Incoming, account.Held, account.Available} {
-			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
+		account := &accounts[index]
+		for column, value := range [leadingColumnCount]uint64{account.ID, account.Balance, account.Incoming, account.Held, account.Available} {
+			buffer = appendDecimal(append(buffer, w.separators[column]...), value)
 		}
-		for _, value := range [...]bool{account.Frozen, account.Treasury, account.Closed} {
-			buffer, separators = strconv.AppendBool(append(buffer, separators[0]...), value), separators[1:]
+		if attributes := getAttributes(account); attributes != w.lastAttributes || w.lastAttributesText == nil {
+			w.lastAttributes, w.lastAttributesText = attributes, w.appendAttributes(w.lastAttributesText[:0], account)
 		}
-		for _, value := range [...]uint64{account.Overdrawn, account.OverdraftLimit} {
-			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
-		}
-		for _, limit := range account.GetLimits().ListAmounts() {
-			buffer, separators = append(buffer, separators[0]...), separators[1:]
-			if limit != nil {
-				buffer = strconv.AppendUint(buffer, *limit, 10)
-			} else {
-				buffer = append(buffer, w.noValue...)
-			}
-		}
-		for _, value := range [...]uint64{uint64(account.Code), uint64(account.FreezeCauses)} {
-			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
-		}
-		buffer = append(append(append(buffer, separators[0]...), account.Asset...), separators[1]...)
+		buffer = append(buffer, w.lastAttributesText...)
 		w.getSum(account.Asset).net += account.Balance - account.Overdrawn
 	}
 	if w.accountCount += uint64(len(accounts)); time.Since(w.progressAt) >= time.Second {
@@ -119,6 +111,48 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 	_, err := w.output.Write(buffer)
 	w.buffer = buffer[:0]
 	return err
+}
+
+// accountAttributes has the values of the columns after the leading ones. Most accounts share them with their predecessor.
+type accountAttributes struct {
+	amounts      [7]uint64
+	code         uint16
+	freezeCauses client.FreezeCauses
+	flags        [8]bool
+	asset        string
+}
+
+func getAttributes(a *client.Account) accountAttributes {
+	return accountAttributes{
+		amounts: [...]uint64{a.Overdrawn, a.OverdraftLimit, a.DailyDebitLimit, a.MonthlyDebitLimit, a.DailyCreditLimit, a.MonthlyCreditLimit, a.MaxBalance},
+		flags: [...]bool{
+			a.Frozen, a.Treasury, a.Closed, a.HasDailyDebitLimit, a.HasMonthlyDebitLimit, a.HasDailyCreditLimit, a.HasMonthlyCreditLimit, a.HasMaxBalance,
+		},
+		code: a.Code, freezeCauses: a.FreezeCauses, asset: a.Asset,
+	}
+}
+
+// appendAttributes appends the rest of a row. It may read only the fields that getAttributes reads.
+func (w *accountWriter) appendAttributes(buffer []byte, account *client.Account) []byte {
+	separators := w.separators[leadingColumnCount:]
+	for _, value := range [...]bool{account.Frozen, account.Treasury, account.Closed} {
+		buffer, separators = strconv.AppendBool(append(buffer, separators[0]...), value), separators[1:]
+	}
+	for _, value := range [...]uint64{account.Overdrawn, account.OverdraftLimit} {
+		buffer, separators = appendDecimal(append(buffer, separators[0]...), value), separators[1:]
+	}
+	for _, limit := range account.GetLimits().ListAmounts() {
+		buffer, separators = append(buffer, separators[0]...), separators[1:]
+		if limit != nil {
+			buffer = appendDecimal(buffer, *limit)
+		} else {
+			buffer = append(buffer, w.noValue...)
+		}
+	}
+	for _, value := range [...]uint64{uint64(account.Code), uint64(account.FreezeCauses)} {
+		buffer, separators = appendDecimal(append(buffer, separators[0]...), value), separators[1:]
+	}
+	return append(append(append(buffer, separators[0]...), account.Asset...), separators[1]...)
 }
 
 func (w *accountWriter) getSum(asset string) *assetSum {

@@ -62,16 +62,14 @@ func describeRecord(record client.TransferRecord) string {
 	if record.Transfer == nil {
 		return record.String()
 	}
-	line := newEventLine(&pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller, AccountCode: record.AccountCode, Cause: record.Cause})
-	line.ChangedLimits = record.Limits
-	text := line.appendFields(fmt.Appendf(nil, "%s\n%s", record.Receipt, formatKind(record.Transfer.Kind)))
-	if record.Transfer.WholeHold {
-		text = append(text, " whole_hold=true"...)
-	}
+	line := lineEncoder{text: fmt.Appendf(nil, "%s\n%s", record.Receipt, formatKind(record.Transfer.Kind))}
+	event := &pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller, AccountCode: record.AccountCode, Cause: record.Cause}
+	line.addOperationText(event, record.Limits.ProtoReflect())
+	line.addFlag("whole_hold", record.Transfer.WholeHold)
 	if record.RefundedAmount != nil {
-		text = fmt.Appendf(text, " refunded_amount=%d", *record.RefundedAmount)
+		line.addNumber("refunded_amount", *record.RefundedAmount)
 	}
-	return string(text)
+	return string(line.text)
 }
 
 func newCancelCommand() *cobra.Command {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvoutput"
 )
 
@@ -89,7 +89,7 @@ func init() {
 		if *isSummary {
 			return printSummary(command, pages, flags.json)
 		}
-		output := bufio.NewWriter(command.OutOrStdout())
+		output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 		summary, err := writeStatement(output, pages, limit, flags.json)
 		if err != nil {
 			return err
@@ -130,7 +130,7 @@ type statementPages = iter.Seq2[*pollardv1.ListEntriesResponse, error]
 
 // writeStatement writes limit entries, or all if limit is 0. It returns the statement's summary if it has written all.
 func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON bool) (summary *pollardv1.StatementSummary, writeError error) {
-	rows, objects := csv.NewWriter(output), json.NewEncoder(output)
+	rows, object, times := csv.NewWriter(output), lineEncoder{isJSON: true}, new(timeFormatter)
 	if !isJSON {
 		writeError = rows.Write([]string{
 			"height", "time", "id", "from", "kind", "counterparty", "amount", "balance", "reference", "overdrawn", "hold_id", "payment_id", "code", "external_id",
@@ -144,9 +144,9 @@ func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON
 		}
 		for index := 0; index < len(entries) && writeError == nil; index++ {
 			if isJSON {
-				writeError = objects.Encode(convertMessage(entries[index].ProtoReflect()))
+				writeError = object.writeEntry(output, entries[index])
 			} else {
-				writeError = rows.Write(formatEntry(entries[index]))
+				writeError = rows.Write(formatEntry(entries[index], times))
 			}
 		}
 		if err := errors.Join(err, writeError); err != nil {
@@ -182,9 +182,9 @@ func formatSummary(summary *pollardv1.StatementSummary) string {
 		summary.GetOpeningBalance(), summary.GetDebitTotal(), summary.GetCreditTotal(), summary.GetClosingBalance())
 }
 
-func formatEntry(entry *pollardv1.Entry) []string {
+func formatEntry(entry *pollardv1.Entry, times *timeFormatter) []string {
 	return []string{
-		strconv.FormatUint(entry.GetHeight(), 10), entry.GetTime().AsTime().Format(statementTimeLayout), entry.GetId(),
+		strconv.FormatUint(entry.GetHeight(), 10), times.formatTime(entry.GetTime()), entry.GetId(),
 		strconv.FormatUint(entry.GetFrom(), 10), formatKind(entry.GetKind()), strconv.FormatUint(entry.GetCounterparty(), 10),
 		strconv.FormatInt(entry.GetAmount(), 10), strconv.FormatUint(entry.GetBalance(), 10), csvoutput.EscapeFormula(entry.GetReference()),
 		strconv.FormatUint(entry.GetOverdrawn(), 10), entry.GetHoldId(), entry.GetPaymentId(),
@@ -192,6 +192,30 @@ func formatEntry(entry *pollardv1.Entry) []string {
 	}
 }
 
+// writeEntry writes a line of the JSON that convertMessage gives for entry.
+func (e *lineEncoder) writeEntry(output io.Writer, entry *pollardv1.Entry) error {
+	if err := entry.GetTime().CheckValid(); err != nil {
+		return err
+	}
+	e.text = strconv.AppendInt(append(e.text[:0], `{"amount":`...), entry.GetAmount(), 10)
+	e.addNumber("balance", entry.GetBalance())
+	e.addNumber("code", uint64(entry.GetCode()))
+	e.addNumber("counterparty", entry.GetCounterparty())
+	e.addString("external_id", entry.GetExternalId())
+	e.addNumber("from", entry.GetFrom())
+	e.addNumber("height", entry.GetHeight())
+	e.addString("hold_id", entry.GetHoldId())
+	e.addString("id", entry.GetId())
+	e.addString("kind", getEnumName(entry.GetKind(), pollardv1.Kind_name))
+	e.addNumber("overdrawn", entry.GetOverdrawn())
+	e.addString("payment_id", entry.GetPaymentId())
+	e.addString("reference", entry.GetReference())
+	e.addName("time")
+	e.text = append(codec.AppendTimestamp(e.text, entry.GetTime()), "}\n"...)
+	_, err := output.Write(e.text)
+	return err
+}
+
 func formatKind(kind pollardv1.Kind) string {
-	return strings.ToLower(strings.TrimPrefix(kind.String(), "KIND_"))
+	return strings.ToLower(strings.TrimPrefix(getEnumName(kind, pollardv1.Kind_name), "KIND_"))
 }

@@ -111,9 +111,8 @@ func appendString(buffer []byte, value string) []byte {
 	return append(append(buffer, value[start:]...), '"')
 }
 
-// appendTimestamp writes 0, 3, 6 or 9 fractional digits.
-func appendTimestamp(buffer []byte, address unsafe.Pointer) []byte {
-	timestamp := (*timestamppb.Timestamp)(address)
+// AppendTimestamp appends a JSON string with 0, 3, 6 or 9 fractional digits. It returns nil for an invalid timestamp.
+func AppendTimestamp(buffer []byte, timestamp *timestamppb.Timestamp) []byte {
 	if !timestamp.IsValid() {
 		return nil
 	}

@@ -111,7 +111,9 @@ func (f *fieldTable) bindKind(field protoreflect.FieldDescriptor, fieldType refl
 		getNested := sync.OnceValue(func() *messageTable { return getTable(fieldType.Elem()) })
 		appendNested := func(buffer []byte, address unsafe.Pointer) []byte { return getNested().appendMessage(buffer, address) }
 		if fieldType == reflect.TypeFor[*timestamppb.Timestamp]() {
-			appendNested = appendTimestamp
+			appendNested = func(buffer []byte, address unsafe.Pointer) []byte {
+				return AppendTimestamp(buffer, (*timestamppb.Timestamp)(address))
+			}
 		}
 		bindValue(f, field, func(text []byte, address *unsafe.Pointer) []byte { return getNested().scanNested(text, address) }, appendNested)
 	default:

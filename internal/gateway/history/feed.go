@@ -30,11 +30,10 @@ type feed struct {
 	service *Service
 	stream  pollardv1connect.LedgerServiceWatchTransfersServerStream
 	filter  *eventFilter
-	// Every event up to height has been sent or is in events. chainHash is that of height.
+	// Every event up to height has been sent or is in unsent. chainHash is that of height.
 	height    block.Height
 	chainHash block.Hash
-	events    []*pollardv1.TransferEvent
-	weight    int // of events
+	unsent    eventList
 	sentAt    time.Time
 	// callerNames are those of namesConfig.
 	callerNames convert.CallerNames
@@ -132,7 +131,7 @@ func (f *feed) sendBlocks(ctx context.Context, last block.Height) error {
 			return err
 		}
 	}
-	if len(f.events) > 0 || f.isHeartbeatDue() {
+	if len(f.unsent.events) > 0 || f.isHeartbeatDue() {
 		return f.flush()
 	}
 	return nil
@@ -144,24 +143,21 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 	if err != nil {
 		return err
 	}
-	body, err := block.DecodeBody(encodedBody)
-	if err != nil {
-		release()
+	list, err := decodeEvents(entry, encodedBody, f.filter, f.getCallerNames())
+	if release(); err != nil {
 		return err
 	}
-	events, weight := buildEvents(entry, body, f.filter, f.getCallerNames())
-	release()
-	if entry.Header.Closures != "" && slices.ContainsFunc(events, isClosure) {
+	if entry.Header.Closures != "" && slices.ContainsFunc(list.events, isClosure) {
 		if err := f.waitForLeaders(ctx, entry.Height); err != nil {
 			return err
 		}
 	}
-	if f.weight+weight > block.MaxWeight {
+	if f.unsent.weight+list.weight > block.MaxWeight {
 		if err := f.flush(); err != nil {
 			return err
 		}
 	}
-	f.events, f.weight = append(f.events, events...), f.weight+weight
+	f.unsent.appendList(list)
 	f.height, f.chainHash = entry.Height, entry.ChainHash
 	return nil
 }
@@ -189,8 +185,9 @@ func (f *feed) waitForLeaders(ctx context.Context, height block.Height) error {
 
 func (f *feed) flush() error {
 	cursor := newFeedCursor(f.service.ledger.Chain.View(), f.height, f.chainHash)
-	err := f.stream.Send(&pollardv1.WatchTransfersResponse{Events: f.events, Cursor: cursor.String(), Generation: f.service.ledger.GetGeneration()})
-	f.events, f.weight, f.sentAt = nil, 0, time.Now()
+	err := f.stream.Send(&pollardv1.WatchTransfersResponse{Events: f.unsent.events, Cursor: cursor.String(), Generation: f.service.ledger.GetGeneration()})
+	f.unsent.releaseEvents()
+	f.sentAt = time.Now()
 	return err
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -61,14 +62,70 @@ func (f *eventFilter) matchesAccount(id block.AccountID) bool {
 
 // ListAllEvents returns the feed's events for every operation of a block, with the rejected ones.
 func ListAllEvents(entry *block.Entry, body *block.Body, names convert.CallerNames) []*pollardv1.TransferEvent {
-	events, _ := buildEvents(entry, body, &eventFilter{includesAll: true, includesRejected: true}, names)
-	return events
+	return buildEvents(entry, body, &eventFilter{includesAll: true, includesRejected: true}, names).events
 }
 
-// buildEvents returns the events of a block that pass filter, and their event weight. Plain transfers take
-// a constant number of allocations per block.
-func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, names convert.CallerNames) (events []*pollardv1.TransferEvent, weight int) {
-	var positions []uint32
+// eventStorage is the memory of one event.
+type eventStorage struct {
+	event    pollardv1.TransferEvent
+	transfer pollardv1.Transfer
+}
+
+// eventChunk is the unit in which feeds reuse the memory of events.
+type eventChunk [16]eventStorage
+
+var (
+	// eventChunks has only zeroed chunks.
+	eventChunks  = sync.Pool{New: func() any { return new(eventChunk) }}
+	bodyDecoders = sync.Pool{New: func() any { return new(block.BodyDecoder) }}
+)
+
+// eventList has events with the chunks that hold them.
+type eventList struct {
+	events []*pollardv1.TransferEvent
+	chunks []*eventChunk
+	// weight is the event weight of events.
+	weight int
+}
+
+// allocateStorage returns storage for at least one of count events. Fewer than fill a chunk get exactly their memory.
+func (l *eventList) allocateStorage(count int) []eventStorage {
+	if count < len(eventChunk{}) {
+		return make([]eventStorage, count)
+	}
+	chunk := eventChunks.Get().(*eventChunk)
+	l.chunks = append(l.chunks, chunk)
+	return chunk[:]
+}
+
+func (l *eventList) appendList(other eventList) {
+	l.events, l.chunks, l.weight = append(l.events, other.events...), append(l.chunks, other.chunks...), l.weight+other.weight
+}
+
+// releaseEvents empties l. Its events must have no other reference.
+func (l *eventList) releaseEvents() {
+	for _, chunk := range l.chunks {
+		clear(chunk[:])
+		eventChunks.Put(chunk)
+	}
+	*l = eventList{}
+}
+
+// decodeEvents is buildEvents for an encoded body.
+func decodeEvents(entry *block.Entry, encodedBody []byte, filter *eventFilter, names convert.CallerNames) (eventList, error) {
+	decoder := bodyDecoders.Get().(*block.BodyDecoder)
+	defer bodyDecoders.Put(decoder)
+	body, err := decoder.Decode(encodedBody)
+	if err != nil {
+		return eventList{}, err
+	}
+	return buildEvents(entry, body, filter, names), nil
+}
+
+// buildEvents returns the events of a block that pass filter. They do not refer to body. Plain transfers take a constant number
+// of allocations per block.
+func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, names convert.CallerNames) (list eventList) {
+	positions := make([]uint32, 0, len(body.Operations))
 	for position := range body.Operations {
 		if filter.matchesOperation(&body.Operations[position]) {
 			positions = append(positions, uint32(position))
@@ -76,13 +133,15 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 	}
 	var ids convert.ReceiptBuilder
 	ids.Reserve(0, len(positions))
-	storage := make([]struct {
-		event    pollardv1.TransferEvent
-		transfer pollardv1.Transfer
-	}, len(positions))
-	events, orderedAt := make([]*pollardv1.TransferEvent, len(positions)), timestamppb.New(entry.Timestamp.Time())
+	list.events = make([]*pollardv1.TransferEvent, len(positions))
+	orderedAt := timestamppb.New(entry.Timestamp.Time())
+	var unused []eventStorage
 	for index, position := range positions {
-		operation, event, transfer := &body.Operations[position], &storage[index].event, &storage[index].transfer
+		if len(unused) == 0 {
+			unused = list.allocateStorage(len(positions) - index)
+		}
+		operation, event, transfer := &body.Operations[position], &unused[0].event, &unused[0].transfer
+		unused = unused[1:]
 		event.Height, event.Time, event.Position, event.Transfer = uint64(entry.Height), orderedAt, position, transfer
 		event.Status = pollardv1.Status_STATUS_FINAL
 		if operation.Result != block.ResultOK {
@@ -93,10 +152,10 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 		if operation.Details != nil || operation.Kind == block.KindSetCode {
 			addEventDetails(event, operation)
 		}
-		events[index] = event
-		weight += operation.GetEventWeight()
+		list.events[index] = event
+		list.weight += operation.GetEventWeight()
 	}
-	return events, weight
+	return list
 }
 
 func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation) {

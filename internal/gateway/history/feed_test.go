@@ -55,10 +55,10 @@ func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCou
 			operation.Result = result
 		}
 	}
-	events, weight := buildEvents(&block.Entry{Height: largest, Timestamp: largest}, &block.Body{Operations: []block.Operation{operation}},
+	list := buildEvents(&block.Entry{Height: largest, Timestamp: largest}, &block.Body{Operations: []block.Operation{operation}},
 		&eventFilter{includesAll: true, includesRejected: true}, convert.CallerNames{strings.Repeat("n", chain.MaxNameBytes)})
-	events[0].Position = block.MaxWeight - 1
-	return proto.Size(&pollardv1.WatchTransfersResponse{Events: events}), weight
+	list.events[0].Position = block.MaxWeight - 1
+	return proto.Size(&pollardv1.WatchTransfersResponse{Events: list.events}), list.weight
 }
 
 func TestFeedResponseFitsTheDefaultLimitOfGRPC(t *testing.T) {
