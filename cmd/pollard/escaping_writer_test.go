@@ -39,3 +39,19 @@ func TestEscapingKeepsJSONValues(t *testing.T) {
 		t.Errorf("decoded %q with error %v, expected %q", actual, err, expected)
 	}
 }
+
+func TestPlainPrefixEndsAtEachSpecialByteInEachPosition(t *testing.T) {
+	for character := range 256 {
+		for index := range 20 {
+			text := []byte(strings.Repeat("~ \nz\t", 4))
+			text[index] = byte(character)
+			expected := index
+			if character >= ' ' && character <= '~' || character == '\n' || character == '\t' {
+				expected = len(text)
+			}
+			if actual := countPlainBytes(text); actual != expected {
+				t.Fatalf("countPlainBytes(%q) = %d, expected %d", text, actual, expected)
+			}
+		}
+	}
+}

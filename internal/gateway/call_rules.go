@@ -23,22 +23,22 @@ type callerConnection interface {
 	MarkAuthenticated()
 }
 
-// authorizeCaller returns the caller that authenticate finds, if that has one of scopes. action names the call in an error.
-func (g *Gateway) authorizeCaller(action string, scopes auth.ScopeSet, connection callerConnection, authenticate func() (*auth.Caller, error)) (*auth.Caller, error) {
+// authorizeCaller returns the caller that authenticate finds, if that has one of the scopes of required. action names the call in an error.
+func (g *Gateway) authorizeCaller(action string, required access, connection callerConnection, authenticate func() (*auth.Caller, error)) (*auth.Caller, error) {
 	if err := g.checkServingMethod(action); err != nil {
 		return nil, err
-	}
-	if connection.IsExcess() {
-		g.admission.CountLimit(admission.CauseConnections)
-		return nil, errExcess
 	}
 	caller, err := authenticate()
 	if err != nil {
 		return nil, err
 	}
+	if connection.IsExcess() && !required.isOperatorCall(caller) {
+		g.admission.CountLimit(admission.CauseConnections)
+		return nil, errExcess
+	}
 	connection.MarkAuthenticated()
-	if !caller.HasScope(scopes) {
-		return nil, connect.Errorf(connect.CodePermissionDenied, "%s needs the scope %s, which token %q does not have", action, scopes, caller.Name)
+	if !caller.HasScope(required.scopes) {
+		return nil, connect.Errorf(connect.CodePermissionDenied, "%s needs the scope %s, which token %q does not have", action, required.scopes, caller.Name)
 	}
 	return caller, nil
 }

@@ -42,7 +42,7 @@ func (g *Gateway) serveCall(ctx context.Context, header *connect.Header, spec co
 	if p.class == admission.ClassAdmin {
 		ctx = rpc.WithArrivalTime(ctx, start)
 	}
-	holder, err := g.authorizeRequest(ctx, header.Get("Authorization"), p.method, p.scopes)
+	holder, err := g.authorizeRequest(ctx, header.Get("Authorization"), p.method, p.access)
 	if err != nil {
 		return err
 	}
@@ -65,8 +65,8 @@ func (g *Gateway) serveCall(ctx context.Context, header *connect.Header, spec co
 }
 
 // authorizeRequest is authorizeCaller for the request of ctx, whose Authorization header has authorization.
-func (g *Gateway) authorizeRequest(ctx context.Context, authorization, action string, scopes auth.ScopeSet) (*auth.Caller, error) {
-	return g.authorizeCaller(action, scopes, requestConnection{ctx}, func() (*auth.Caller, error) {
+func (g *Gateway) authorizeRequest(ctx context.Context, authorization, action string, required access) (*auth.Caller, error) {
+	return g.authorizeCaller(action, required, requestConnection{ctx}, func() (*auth.Caller, error) {
 		return g.authenticator.AuthenticateCaller(ctx, authorization)
 	})
 }
@@ -80,7 +80,7 @@ func (c requestConnection) MarkAuthenticated() { callserver.MarkAuthenticated(c.
 // RequireReadScope restricts a handler beside the API to the tokens that may read.
 func (g *Gateway) RequireReadScope(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if _, err := g.authorizeRequest(request.Context(), request.Header.Get("Authorization"), request.URL.Path, auth.ScopeRead); err != nil {
+		if _, err := g.authorizeRequest(request.Context(), request.Header.Get("Authorization"), request.URL.Path, access{auth.ScopeRead, admission.ClassLookup}); err != nil {
 			_ = connecthttp.NewErrorWriter().Write(writer, request, err) // The only error is a closed connection.
 		} else {
 			handler.ServeHTTP(writer, request)

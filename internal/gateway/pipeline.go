@@ -103,7 +103,7 @@ func (*pipeline) FinishBatch() {}
 
 func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request *framing.Request, contentLength int64) {
 	g := p.gateway
-	caller, err := g.authorizeCaller(methodPolicy.method, methodPolicy.scopes, call, func() (*auth.Caller, error) {
+	caller, err := g.authorizeCaller(methodPolicy.method, methodPolicy.access, call, func() (*auth.Caller, error) {
 		return g.authenticator.IdentifyCaller(request.Authorization)
 	})
 	if errors.Is(err, auth.ErrUnseenToken) || err == nil && g.relay.AdmitCall() {

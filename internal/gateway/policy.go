@@ -19,6 +19,12 @@ type access struct {
 	class  admission.Class
 }
 
+// isOperatorCall reports whether the call passes above the limit of connections, so that an operator can inspect the cluster,
+// revoke the token that holds the connections, or freeze an account.
+func (a access) isOperatorCall(caller *auth.Caller) bool {
+	return (a.class == admission.ClassAdmin || a.class == admission.ClassStatus) && caller.HasScope(auth.ScopeToken|auth.ScopeCluster|auth.ScopeAccountControl)
+}
+
 // submitScopes each permit some transfers. The submission package and the shards check which.
 const submitScopes = auth.ScopeTransfer | auth.ScopeTreasury | auth.ScopeAccountControl
 

@@ -34,7 +34,7 @@ func (g *Gateway) relayCall(ctx context.Context, p *policy, e *exchange, peer ht
 	if p.method == "GetRouting" || p.mayChangeConfig && request.Header.Get(rpc.ConfigVersionHeader) == "" {
 		return false
 	}
-	holder, err := g.authorizeRequest(ctx, request.Header.Get("Authorization"), p.method, p.scopes)
+	holder, err := g.authorizeRequest(ctx, request.Header.Get("Authorization"), p.method, p.access)
 	if err != nil {
 		return false
 	}

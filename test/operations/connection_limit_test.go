@@ -38,7 +38,7 @@ func TestCallersAboveTheConnectionLimitGetAHintAndHealthChecksPass(t *testing.T)
 	for range workerCount {
 		workers.Go(func() {
 			for index := range callerCount / workerCount {
-				status, body := sendRequest(http.MethodPost, harness.ServicePath+"GetRouting", index%2 == 0)
+				status, body := sendRequest(http.MethodPost, harness.ServicePath+"ListAssets", index%2 == 0)
 				if status != http.StatusOK && (status != http.StatusTooManyRequests || !strings.Contains(body, "limit of connections")) {
 					t.Errorf("a call got the status %d and %q, expected an answer or a refusal that names the limit", status, body)
 				}
@@ -49,6 +49,11 @@ func TestCallersAboveTheConnectionLimitGetAHintAndHealthChecksPass(t *testing.T)
 	for _, isHTTP2 := range []bool{false, true} {
 		if status, body := sendRequest(http.MethodGet, "/healthz", isHTTP2); status != http.StatusOK {
 			t.Errorf("the health check got the status %d and %q, expected 200", status, body)
+		}
+	}
+	for _, path := range []string{harness.ServicePath + "GetStatus", "/pollard.v1.AdminService/ListTokens"} {
+		if status, body := sendRequest(http.MethodPost, path, true); status != http.StatusOK {
+			t.Errorf("the operator's call of %s got the status %d and %q, expected 200", path, status, body)
 		}
 	}
 	if count := node.GetMetric(t, `pollard_api_limited_total{cause="connections"}`); count < callerCount/2 {

@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	// exportWindowAccounts is the number of account IDs that an export reads at a time, at about 5 bytes
-	// each. Each window repeats the shards' scan of the history above the height, so it is large.
+	// exportWindowAccounts is the most account IDs that an export reads at a time.
+	// Each window repeats the shards' scan of the history above the height, so it is large.
 	exportWindowAccounts = 8 << 20
 	// exportMemoryDivisor limits a window to a quarter of the node's memory for calls, which an idle node always grants.
 	exportMemoryDivisor = 4
-	// windowAccountBytes and responseAccountBytes estimate the memory of an account in a window and in a response.
+	// windowAccountBytes and responseAccountBytes estimate the memory of an account without limits in a window and in a response.
 	windowAccountBytes   = 6
 	responseAccountBytes = 512
 	// maxExportQueries limits the shards that one export reads concurrently.
@@ -65,26 +65,36 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 // exporter lists the accounts in order of ID: by generation and asset, and within those by interleaving the shards.
 // A window is the same range of account indexes on every shard.
 type exporter struct {
-	service    *Service
-	stream     pollardv1connect.LedgerServiceExportAccountsServerStream
-	firstID    block.AccountID
-	isCompact  bool
-	response   *pollardv1.ExportAccountsResponse
-	assets     chain.Assets
-	accounts   chain.GenerationAccounts
-	index      uint64
-	windowSize uint64
+	service   *Service
+	stream    pollardv1connect.LedgerServiceExportAccountsServerStream
+	firstID   block.AccountID
+	isCompact bool
+	response  *pollardv1.ExportAccountsResponse
+	assets    chain.Assets
+	accounts  chain.GenerationAccounts
+	index     uint64
+	// windowSize is the number of indexes in the next window. maxWindowSize is that for accounts of windowAccountBytes.
+	windowSize, maxWindowSize uint64
+	// reservedBytes is the memory that the call holds for a window.
+	reservedBytes int
 }
 
 // reserveWindow sets windowSize, and takes the memory for one window and one response.
 func (e *exporter) reserveWindow(ctx context.Context, shards []chain.ShardStatus) error {
 	maxAccountCount := min(exportWindowAccounts, admission.GetMemoryLimit(ctx)/exportMemoryDivisor/windowAccountBytes)
-	e.windowSize = uint64(min(max(maxAccountCount/int64(max(len(shards), 1)), 1), query.MaxRangeAccounts))
+	e.maxWindowSize = uint64(min(max(maxAccountCount/int64(max(len(shards), 1)), 1), query.MaxRangeAccounts))
 	var accountCount uint64
 	for _, shard := range shards {
-		accountCount += min(max(shard.CountAccounts(), block.SystemAccountsPerAsset), e.windowSize)
+		accountCount += min(max(shard.CountAccounts(), block.SystemAccountsPerAsset), e.maxWindowSize)
 	}
-	return admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes))
+	e.reservedBytes = int(accountCount * windowAccountBytes)
+	e.resizeWindow(query.MaxAccountBytes)
+	return admission.Reserve(ctx, int64(e.reservedBytes)+int64(min(accountCount, admission.MaxBatchSize))*responseAccountBytes)
+}
+
+// resizeWindow fits the next window into the memory of the largest, if its accounts take accountBytes each.
+func (e *exporter) resizeWindow(accountBytes uint64) {
+	e.windowSize = max(e.maxWindowSize*windowAccountBytes/max(accountBytes, windowAccountBytes), 1)
 }
 
 // startAsset gives the compact accounts of e.accounts a response with their asset.
@@ -110,17 +120,8 @@ func (e *exporter) sendGeneration(ctx context.Context) error {
 	}
 	for e.index < slices.Max(e.accounts.EndIndexes) {
 		end := e.index + e.windowSize
-		ranges, err := e.readWindow(ctx)
-		if err != nil {
+		if err := e.sendWindow(ctx); err != nil {
 			return err
-		}
-		for len(ranges) > 0 {
-			if ranges, err = e.fillResponse(ctx, ranges); err == nil && len(ranges) > 0 {
-				err = e.flush(ctx)
-			}
-			if err != nil {
-				return err
-			}
 		}
 		if e.index != end {
 			break
@@ -129,7 +130,32 @@ func (e *exporter) sendGeneration(ctx context.Context) error {
 	return nil
 }
 
+// sendWindow leaves the window's last response unsent. It sizes the next window by the accounts of this one.
+func (e *exporter) sendWindow(ctx context.Context) error {
+	ranges, err := e.readWindow(ctx)
+	if err != nil {
+		return err
+	}
+	var windowBytes, accountCount int
+	for _, r := range ranges {
+		windowBytes, accountCount = windowBytes+r.byteCount, accountCount+r.accountCount
+	}
+	e.resizeWindow(uint64(windowBytes / max(accountCount, 1)))
+	excessBytes := max(windowBytes-e.reservedBytes, 0)
+	admission.AdjustMemory(ctx, excessBytes)
+	defer admission.AdjustMemory(ctx, -excessBytes)
+	for len(ranges) > 0 && err == nil {
+		if ranges, err = e.fillResponse(ctx, ranges); err == nil && len(ranges) > 0 {
+			err = e.flush(ctx)
+		}
+	}
+	return err
+}
+
 type shardRange struct {
+	// accountCount is the number of accounts that were requested, and byteCount the size of the answer.
+	accountCount, byteCount int
+
 	shard   block.ShardID
 	decoder query.AccountDecoder
 }
@@ -145,7 +171,7 @@ func (e *exporter) readWindow(ctx context.Context) ([]*shardRange, error) {
 			count := min(e.windowSize, max(e.accounts.EndIndexes[shard], e.index)-e.index)
 			request := &wire.ShardQuery{Query: &wire.ShardQuery_AccountRange{AccountRange: &wire.AccountRangeQuery{FirstIndex: e.index, Count: uint32(count)}}}
 			answer, err := e.service.ledger.QueryShard(ctx, shard, block.Height(e.response.GetHeight()), request)
-			ranges[position] = &shardRange{shard: shard, decoder: query.NewAccountDecoder(answer)}
+			ranges[position] = &shardRange{accountCount: int(count), byteCount: len(answer.GetAccounts()), shard: shard, decoder: query.NewAccountDecoder(answer)}
 			return err
 		})
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"net/http"
@@ -8,12 +9,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -79,5 +84,42 @@ func TestLongestEvidenceFitsASmallNode(t *testing.T) {
 	var result evidence.Evidence
 	if err := service.addChainEvidence(ctx, &result, 1, 1+linkCount); err != nil || len(result.Links) != linkCount || result.Links[linkCount-1].Timestamp != 1+linkCount {
 		t.Fatalf("got %d links and error %v, expected %d up to the anchor", len(result.Links), err, linkCount)
+	}
+}
+
+// rangeNode has one shard, whose accounts all have the encoding account.
+type rangeNode struct {
+	backend.Node
+	account        []byte
+	maxAnswerBytes int
+	queryCount     int
+}
+
+func (n *rangeNode) Query(_ block.ShardID, _ block.Height, request *wire.ShardQuery, _ query.Options, done func(*wire.ShardAnswer, error)) {
+	accounts := bytes.Repeat(n.account, int(request.GetAccountRange().GetCount()))
+	n.maxAnswerBytes, n.queryCount = max(n.maxAnswerBytes, len(accounts)), n.queryCount+1
+	done(&wire.ShardAnswer{Accounts: accounts}, nil)
+}
+
+func TestExportWindowFollowsTheSizeOfAccounts(t *testing.T) {
+	const accountCount, longFlags = 2 * query.MaxRangeAccounts, 0x40
+	limited := state.Account{Balance: 1 << 40, OverdraftLimit: 1 << 40}
+	for kind := range limited.Limits {
+		limited.Limits[kind] = 1 << 40
+	}
+	for name, account := range map[string][]byte{"plain": {1, 100}, "limited": codec.AppendString([]byte{longFlags}, limited.AppendLongRecord(nil))} {
+		ctx, service := startCallOnSmallNode(t)
+		node := &rangeNode{account: account}
+		service.ledger.Node, service.ledger.ShardCount = node, 1
+		// No account is at or above FirstIndexes, so nothing is sent.
+		e := exporter{service: service, response: new(pollardv1.ExportAccountsResponse)}
+		e.accounts = chain.GenerationAccounts{FirstIndexes: []uint64{accountCount}, EndIndexes: []uint64{accountCount}}
+		err := e.reserveWindow(ctx, []chain.ShardStatus{{AccountCount: accountCount}})
+		for err == nil && e.index < accountCount {
+			err = e.sendWindow(ctx)
+		}
+		if err != nil || node.maxAnswerBytes > e.reservedBytes || name == "plain" && node.queryCount != 3 {
+			t.Errorf("%s accounts took %d windows of up to %d bytes, with error %v; %d bytes are reserved", name, node.queryCount, node.maxAnswerBytes, err, e.reservedBytes)
+		}
 	}
 }

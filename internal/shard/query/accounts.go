@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// MaxRangeAccounts limits one AccountRangeQuery, so that its answer fits in wire.MaxMessageBytes. An account takes at most
-	// 31 bytes of it, or 210 with limits.
+	// MaxRangeAccounts limits one AccountRangeQuery, so that its answer fits in wire.MaxMessageBytes.
 	MaxRangeAccounts = 1 << 18
+	// MaxAccountBytes is the most that an account with limits takes of an answer. One without takes at most 31.
+	MaxAccountBytes = 210
 	// maxAnsweredRangeAccounts is MaxRangeAccounts of the nodes of cluster version 4.
 	maxAnsweredRangeAccounts = 1 << 19
 )
