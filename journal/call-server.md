@@ -84,7 +84,7 @@ connection ever shares a write. The limit of 20,000 descriptors on that machine 
 ## Connections above the limit
 
 A new connection used to close the oldest unauthenticated one, often itself, before any request. An eighth of the limit is now spare, and cannot become authenticated. Calls there
-are refused with a hint, health checks pass, and the connection ends after a response. A burst can exceed the spare ones too, so the listener waits for young connections to leave while
+are refused with a hint, health checks and an operator's calls pass, and the connection ends after a response. A burst can exceed the spare ones too, so the listener waits for young connections to leave while
 the kernel queues the rest. That wait has a budget of 1 s, plus 1 ms for each connection: a flood of silent connections cannot bring accepting below 1,000 a second.
 
 ## Checks
@@ -99,4 +99,3 @@ the kernel queues the rest. That wait has a budget of 1 s, plus 1 ms for each co
 - The parser of net/http takes a tenth of an HTTP/1.1 call, mostly in allocations.
 - An interval of always 1 ms should take up to 2 ms off a read at the peak, but is not measured on a cluster. An echo at 15,000 calls a second on 16 connections then cost 18.7, 17.0
   and 17.3 µs instead of 19.0, 16.4 and 14.6. A node's timer slack of 1 ms lengthens either interval.
-- An administrative call above the limit of connections is refused like any other.
