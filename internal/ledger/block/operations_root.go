@@ -27,15 +27,13 @@ func ProveOperation(body *Body, position int) (root Hash, salt []byte, path []Ha
 	level := make([]byte, max(len(operations), 1)*size, (len(operations)+1)*size)
 	saltBytes := body.deriveOperationSalts(level)
 	salt = slices.Clone(level[position*size:][:saltBytes])
-	var details Details
+	hasher := leafHashers.Get()
 	for index := range operations {
-		if operation, leaf := &operations[index], level[index*size:]; operation.Details == nil {
-			*(*Hash)(leaf) = operation.hashEncoding(leaf[:saltBytes])
-		} else {
-			redacted := operation.redactInto(body.Format, &details)
-			*(*Hash)(leaf) = redacted.HashLeaf(body.Format, leaf[:saltBytes])
-		}
+		leaf := level[index*size:]
+		hasher.addRedactedLeaf((*Hash)(leaf), &operations[index], body.Format, leaf[:saltBytes])
 	}
+	hasher.flush()
+	leafHashers.Put(hasher)
 	for ; len(level) > size; position /= 2 {
 		level = append(level, make([]byte, len(level)%(2*size))...)
 		path = append(path, Hash(level[(position^1)*size:]))
@@ -87,13 +85,15 @@ func (d *Details) redact() {
 // HashLeaf returns the leaf of a result of Redact.
 func (o *Operation) HashLeaf(format Format, salt []byte) Hash {
 	if !o.HasPayeeTree(format) {
-		return o.hashEncoding(salt)
+		return sha256.Sum256(o.appendLeafPreimage(nil, salt))
 	}
-	root, _ := o.buildPayeeTree(salt, 0)
-	return root
+	hasher, root := leafHashers.Get(), new(Hash)
+	defer leafHashers.Put(hasher)
+	hasher.addPayeeTree(root, *o, salt)
+	hasher.flush()
+	return *root
 }
 
-func (o *Operation) hashEncoding(salt []byte) Hash {
-	var scratch [256]byte
-	return sha256.Sum256(o.AppendEncoding(append(append(scratch[:0], domainOperation), salt...)))
+func (o *Operation) appendLeafPreimage(buffer, salt []byte) []byte {
+	return o.AppendEncoding(append(append(buffer, domainOperation), salt...))
 }

@@ -11,8 +11,11 @@ import (
 // its own. A path reveals neither the number of payees nor a position: the depth is fixed, an absent
 // subtree has a pseudorandom hash, and each pair is sorted before it is hashed.
 
-// PayeePath has the sibling hashes from a payee's view to its operation's leaf: log2(MaxLegs), and the whole operation's.
-type PayeePath [7]Hash
+// payeeSubtreeDepth is log2(MaxLegs).
+const payeeSubtreeDepth = 6
+
+// PayeePath has the sibling hashes from a payee's view to its operation's leaf. The last is the whole operation's.
+type PayeePath [payeeSubtreeDepth + 1]Hash
 
 // HasPayeeTree reports whether ProvePayee applies to the operation in a block of format.
 func (o *Operation) HasPayeeTree(format Format) bool {
@@ -22,46 +25,99 @@ func (o *Operation) HasPayeeTree(format Format) bool {
 // ProvePayee returns the operation as payee may see it, that view's salt, and its path. salt is the operation's,
 // and one of its legs must pay payee.
 func (o *Operation) ProvePayee(salt []byte, payee AccountID) (view Operation, viewSalt []byte, path PayeePath) {
-	position := o.findLeg(payee)
-	_, path = o.buildPayeeTree(salt, position)
-	secret := deriveSecret(salt, position)
-	return o.buildPayeeView(payee, &Details{Legs: o.appendPayeeLegs(nil, payee)}), secret[:len(Salt{})], path
+	hasher := leafHashers.Get()
+	defer leafHashers.Put(hasher)
+	tree := hasher.addPayeeTree(new(Hash), *o, salt)
+	tree.position = o.findLeg(payee)
+	hasher.flush()
+	secret := sha256.Sum256(appendSecretPreimage(nil, salt, tree.position))
+	return o.buildPayeeView(payee, &Details{Legs: o.appendPayeeLegs(nil, payee)}), secret[:len(Salt{})], tree.path
 }
 
 // ComputeLeaf returns the operation's leaf that the results of ProvePayee imply.
 func (p *PayeePath) ComputeLeaf(view *Operation, viewSalt []byte) Hash {
-	node := view.hashEncoding(viewSalt)
-	for _, sibling := range p {
-		node = hashSortedPair(node, sibling)
+	node := Hash(sha256.Sum256(view.appendLeafPreimage(nil, viewSalt)))
+	for index := range p {
+		node = sha256.Sum256(appendSortedPair(nil, &node, &p[index]))
 	}
 	return node
 }
 
-// buildPayeeTree returns the root, and the path of the leg at position.
-func (o *Operation) buildPayeeTree(salt []byte, position int) (root Hash, path PayeePath) {
-	level, legs := make([]Hash, 0, MaxLegs), make([]Leg, 0, MaxLegs)
+// payeeTree is the tree of one operation while a leafHasher computes it.
+type payeeTree struct {
+	operation Operation
+	// details is the memory for those of a redacted operation.
+	details Details
+	salt    []byte
+	root    *Hash
+	// path is that of the leg at position.
+	position int
+	path     PayeePath
+	// The first nodeCount nodes are the current level. padding has the last node of each level with an odd count.
+	nodes     [MaxLegs]Hash
+	nodeCount int
+	padding   [payeeSubtreeDepth]Hash
+}
+
+// hashPayeeTrees computes the same level of all trees together, since each needs the hashes of the one below.
+func (h *leafHasher) hashPayeeTrees() {
+	trees := h.trees[:h.treeCount]
+	for index := range trees {
+		h.addSecrets(&trees[index])
+	}
+	h.batch.Flush()
+	for index := range trees {
+		h.addViews(&trees[index])
+	}
+	h.batch.Flush()
+	for depth := range payeeSubtreeDepth {
+		for index := range trees {
+			h.addLevel(&trees[index], depth)
+		}
+		h.batch.Flush()
+	}
+	for index := range trees {
+		tree := &trees[index]
+		h.addMessage(tree.root, appendSortedPair(h.buffer[:0], &tree.nodes[0], &tree.path[payeeSubtreeDepth]))
+	}
+	h.treeCount = 0
+}
+
+// addSecrets also adds the hash of the whole operation.
+func (h *leafHasher) addSecrets(tree *payeeTree) {
+	tree.nodeCount = len(tree.operation.Details.Legs)
+	for index := range tree.nodeCount {
+		h.addMessage(&tree.nodes[index], appendSecretPreimage(h.buffer[:0], tree.salt, index))
+	}
+	for depth, count := 0, tree.nodeCount; depth < payeeSubtreeDepth; depth, count = depth+1, (count+1)/2 {
+		if count%2 == 1 {
+			h.addMessage(&tree.padding[depth], appendSecretPreimage(h.buffer[:0], tree.salt, MaxLegs+depth))
+		}
+	}
+	h.addEncoding(&tree.path[payeeSubtreeDepth], &tree.operation, tree.salt)
+}
+
+// addViews replaces the secret at each payee's first leg with the hash of its view, which has all of its legs.
+func (h *leafHasher) addViews(tree *payeeTree) {
+	o := &tree.operation
 	for index, leg := range o.Details.Legs {
-		node := deriveSecret(salt, index)
-		// The view at a payee's first leg has all of its legs.
 		if o.findLeg(leg.To) == index {
-			view := o.buildPayeeView(leg.To, &Details{Legs: o.appendPayeeLegs(legs, leg.To)})
-			node = view.hashEncoding(node[:len(Salt{})])
+			h.viewDetails = Details{Legs: o.appendPayeeLegs(h.viewDetails.Legs[:0], leg.To)}
+			view := o.buildPayeeView(leg.To, &h.viewDetails)
+			h.addEncoding(&tree.nodes[index], &view, tree.nodes[index][:len(Salt{})])
 		}
-		level = append(level, node)
 	}
-	const subtreeDepth = len(path) - 1
-	for depth := range subtreeDepth {
-		if len(level)%2 == 1 {
-			level = append(level, deriveSecret(salt, MaxLegs+depth))
-		}
-		path[depth] = level[position>>depth^1]
-		for index := range len(level) / 2 {
-			level[index] = hashSortedPair(level[2*index], level[2*index+1])
-		}
-		level = level[:len(level)/2]
+}
+
+// addLevel replaces the nodes at depth with their parents.
+func (h *leafHasher) addLevel(tree *payeeTree, depth int) {
+	if tree.nodeCount%2 == 1 {
+		tree.nodes[tree.nodeCount] = tree.padding[depth]
 	}
-	path[subtreeDepth] = o.hashEncoding(salt)
-	return hashSortedPair(level[0], path[subtreeDepth]), path
+	tree.path[depth], tree.nodeCount = tree.nodes[tree.position>>depth^1], (tree.nodeCount+1)/2
+	for index := range tree.nodeCount {
+		h.addMessage(&tree.nodes[index], appendSortedPair(h.buffer[:0], &tree.nodes[2*index], &tree.nodes[2*index+1]))
+	}
 }
 
 // buildPayeeView returns the fields that payee's statement shows, and the result. It completes details, which
@@ -89,15 +145,14 @@ func (o *Operation) appendPayeeLegs(legs []Leg, payee AccountID) []Leg {
 	return legs
 }
 
-func deriveSecret(salt []byte, counter int) Hash {
-	var scratch [2 + len(Salt{})]byte
-	return sha256.Sum256(append(append(scratch[:0], domainPayeeSecret, byte(counter)), salt...))
+func appendSecretPreimage(buffer, salt []byte, counter int) []byte {
+	return append(append(buffer, domainPayeeSecret, byte(counter)), salt...)
 }
 
-// hashSortedPair has a domain of its own, or a caller could craft a transfer whose leaf is also a node of a payee tree.
-func hashSortedPair(first, second Hash) Hash {
+// appendSortedPair has a domain of its own, or a caller could craft a transfer whose leaf is also a node of a payee tree.
+func appendSortedPair(buffer []byte, first, second *Hash) []byte {
 	if bytes.Compare(first[:], second[:]) > 0 {
 		first, second = second, first
 	}
-	return extendHash(domainPayeeNode, first, second)
+	return append(append(append(buffer, domainPayeeNode), first[:]...), second[:]...)
 }

@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package batchhash
+
+const hasKernel = false
+
+func hashLanes(*digestRows, *[laneCount][laneBytes]byte, int) {
+	panic("hashLanes requires hasKernel")
+}
