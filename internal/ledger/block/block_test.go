@@ -50,7 +50,8 @@ func TestEncodingsRoundTrip(t *testing.T) {
 	run, err := DecodeRun(newSampleRun().Encode())
 	expected := newSampleRun()
 	for index, segment := range expected.Blocks[0].Outbox {
-		expected.Blocks[0].Outbox[index].Encoded = AppendCredits(nil, segment.Credits)
+		segment.Encoded, segment.Summaries, segment.Credits = AppendCredits(nil, segment.Credits), segment.ListSummaries(), nil
+		expected.Blocks[0].Outbox[index] = segment
 	}
 	if err != nil || !reflect.DeepEqual(run, expected) {
 		t.Errorf("DecodeRun returned %+v, %v", run, err)

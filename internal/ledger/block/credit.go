@@ -123,8 +123,12 @@ func ReadCredits(reader *codec.Reader) []Credit {
 	return slices.Clip(appendDecodedCredits(nil, reader))
 }
 
+func readCreditCount(reader *codec.Reader) int {
+	return reader.ReadCount("credit count", MaxSegmentCredits)
+}
+
 func appendDecodedCredits(credits []Credit, reader *codec.Reader) []Credit {
-	start, count := len(credits), reader.ReadCount("credit count", MaxSegmentCredits)
+	start, count := len(credits), readCreditCount(reader)
 	credits = slices.Grow(credits, count)[:start+count]
 	for index := start; index < len(credits); index++ {
 		credits[index].Decode(reader)

@@ -3,13 +3,14 @@ package block
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
 
 // Segment holds the credits from one block to one destination shard, in execution order. A pruned
-// segment has nil Credits and keeps the digest. Invariant: in a full segment, Count and Hash describe
-// Credits; NewSegment and ReadOutbox establish it.
+// segment has only the digest. Invariant: in a full segment, Count and Hash describe
+// its credits; NewSegment and ReadOutbox establish it.
 type Segment struct {
 	Destination ShardID
 	Count       int
@@ -18,6 +19,30 @@ type Segment struct {
 	// Encoded, if set, is what AppendCredits makes of the credits. It stands in for them in AppendEncoding, so an
 	// orderer neither retains the decoded credits nor encodes them again. ReadOutbox sets it to a part of its input.
 	Encoded []byte
+	// Summaries replace Credits in a result of DecodeRun.
+	Summaries []CreditSummary
+}
+
+// CreditSummary has the fields of a credit that the orderers check. It takes a quarter of the memory, without pointers.
+type CreditSummary struct {
+	From, To AccountID
+	Amount   uint64
+}
+
+func (c *Credit) summarize() CreditSummary {
+	return CreditSummary{From: c.From, To: c.To, Amount: c.Amount}
+}
+
+// ListSummaries returns Summaries, or else those of Credits.
+func (s *Segment) ListSummaries() []CreditSummary {
+	if s.Summaries != nil {
+		return s.Summaries
+	}
+	summaries := make([]CreditSummary, len(s.Credits))
+	for index := range s.Credits {
+		summaries[index] = s.Credits[index].summarize()
+	}
+	return summaries
 }
 
 // NewSegment returns a full segment. credits must not be empty.
@@ -65,24 +90,47 @@ func (s *Segment) AppendCredits(buffer []byte) []byte {
 }
 
 // ReadOutbox is the inverse of Outbox.AppendEncoding. It computes the digest of each full segment.
-func ReadOutbox(reader *codec.Reader) Outbox {
+func ReadOutbox(reader *codec.Reader) Outbox { return readOutbox(reader, (*Segment).readCredits) }
+
+func (s *Segment) readCredits(reader *codec.Reader) {
+	s.Credits = ReadCredits(reader)
+	s.Count = len(s.Credits)
+}
+
+// readSummaries makes the same checks as readCredits.
+func (s *Segment) readSummaries(reader *codec.Reader) {
+	s.Count = readCreditCount(reader)
+	s.Summaries = slices.Grow(s.Summaries, s.Count)
+	var credit Credit
+	for range s.Count {
+		credit.Decode(reader)
+		s.Summaries = append(s.Summaries, credit.summarize())
+	}
+}
+
+// readOutbox calls readCredits to consume a result of AppendCredits and to set the segment's Count.
+func readOutbox(reader *codec.Reader, readCredits func(*Segment, *codec.Reader)) Outbox {
 	outbox := make(Outbox, reader.ReadCount("segment count", MaxShardCount))
-	hashInput := append(make([]byte, 0, 2048), domainSegment)
+	digest, domain := sha256.New(), []byte{domainSegment}
 	for index := range outbox {
 		destination := readShard(reader)
 		if index > 0 && destination <= outbox[index-1].Destination {
 			reader.Failf("segment for shard %d follows the one for shard %d", destination, outbox[index-1].Destination)
 		}
-		start := reader.Offset()
-		if credits := ReadCredits(reader); credits != nil {
-			// The encoding is canonical, so its hash is that of the credits.
-			encoded := reader.GetBytesSince(start)
-			hashInput = append(hashInput[:1], encoded...)
-			outbox[index] = Segment{Destination: destination, Count: len(credits), Hash: sha256.Sum256(hashInput), Credits: credits, Encoded: encoded}
+		segment, start := &outbox[index], reader.Offset()
+		segment.Destination = destination
+		readCredits(segment, reader)
+		if segment.Count == 0 {
+			segment.Count = reader.ReadBounded("credit count", MaxSegmentCredits)
+			reader.ReadFixed(segment.Hash[:])
 			continue
 		}
-		outbox[index] = Segment{Destination: destination, Count: reader.ReadBounded("credit count", MaxSegmentCredits)}
-		reader.ReadFixed(outbox[index].Hash[:])
+		// The encoding is canonical, so its hash is that of the credits.
+		segment.Encoded = reader.GetBytesSince(start)
+		digest.Reset()
+		digest.Write(domain)
+		digest.Write(segment.Encoded)
+		digest.Sum(segment.Hash[:0])
 	}
 	return outbox
 }

@@ -36,15 +36,15 @@ func (r *Run) Encode() []byte {
 	return codec.AppendString(buffer, r.Proof)
 }
 
-// DecodeRun is the inverse of Run.Encode. Proof aliases data. The caller checks that each outbox is
-// full and matches its header.
+// DecodeRun is the inverse of Run.Encode. Proof aliases data, and segments have Summaries and Encoded instead of
+// Credits. The caller checks that each outbox is full and matches its header.
 func DecodeRun(data []byte) (*Run, error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion(FormatVersion)
 	run := &Run{Blocks: make([]RunBlock, reader.ReadCount("block count", MaxRunBlocks))}
 	for index := range run.Blocks {
 		run.Blocks[index].Header.Decode(reader)
-		run.Blocks[index].Outbox = ReadOutbox(reader)
+		run.Blocks[index].Outbox = readOutbox(reader, (*Segment).readSummaries)
 	}
 	run.Proof = reader.ReadBytes("proof length", MaxProofBytes)
 	if len(run.Blocks) == 0 {

@@ -66,7 +66,7 @@ func verifyRun(encoded []byte, verifier proof.Verifier) (*verifiedRun, error) {
 
 func checkFullOutbox(candidate *block.RunBlock) error {
 	for _, segment := range candidate.Outbox {
-		if segment.Credits == nil {
+		if segment.Credits == nil && segment.Summaries == nil {
 			return fmt.Errorf("%w: the segment for shard %d is pruned", ErrInvalid, segment.Destination)
 		}
 	}

@@ -127,8 +127,7 @@ func checkInbox(header *block.Header, status *ShardStatus, inbox []queuedSegment
 func (s *State) subtractOutbox(candidate *block.RunBlock, money *assetAmounts) error {
 	source, shardCount := candidate.Header.Shard, len(s.Shards)
 	for _, segment := range candidate.Outbox {
-		for index := range segment.Credits {
-			credit := &segment.Credits[index]
+		for _, credit := range segment.ListSummaries() {
 			asset := credit.To.Asset(shardCount)
 			remaining := money.getAmount(asset)
 			switch {
@@ -161,7 +160,7 @@ func (s *State) orderBlock(candidate *block.RunBlock, hash block.Hash, timestamp
 	for index := range ordered.Outbox {
 		segment := &ordered.Outbox[index]
 		s.inboxes[segment.Destination] = append(s.inboxes[segment.Destination], newQueuedSegment(height, segment, len(s.Shards)))
-		segment.Credits = nil
+		segment.Credits, segment.Summaries = nil, nil
 	}
 	return ordered
 }

@@ -33,8 +33,7 @@ type queuedSegment struct {
 
 func newQueuedSegment(height block.Height, segment *block.Segment, shardCount int) queuedSegment {
 	queued := queuedSegment{height: height, count: uint64(segment.Count), hash: segment.Hash, encoded: segment.AppendCredits(nil)}
-	for index := range segment.Credits {
-		credit := &segment.Credits[index]
+	for _, credit := range segment.ListSummaries() {
 		*queued.amounts.getAmount(credit.To.Asset(shardCount)) += credit.Amount
 	}
 	return queued
