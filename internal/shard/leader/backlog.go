@@ -56,6 +56,7 @@ type backlog struct {
 
 func newBacklog(env *environment, builder *state.Builder, tipNumber block.Number, adopted []*state.SealedBlock) *backlog {
 	b := &backlog{env: env, builder: builder, nextNumber: tipNumber + 1, callerWeights: make(map[string]int), pending: newPendingIndex()}
+	b.refunds = refundIndex{shard: env.Shard, shardCount: builder.State().ShardCount()}
 	for _, sealed := range adopted {
 		number := sealed.Header.Number
 		b.blocks = append(b.blocks, &Block{SealedBlock: sealed, Number: number, body: sealed.Body, weight: sealed.Header.Weight})

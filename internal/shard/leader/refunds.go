@@ -9,6 +9,8 @@ const refundIdleBlocks = 8
 // holds, and what the store has committed since the read started. It exists only while refunds arrive, so plain
 // traffic does not pay for its upkeep.
 type refundIndex struct {
+	shard      block.ShardID
+	shardCount int
 	// totals covers the backlog up to indexedNumber or, once isComplete is set, all of it with the open block.
 	totals        map[block.Payment]block.PaymentTotals
 	indexedNumber block.Number
@@ -24,8 +26,15 @@ type paymentWatch struct {
 	usageCount int
 }
 
+// isRefundable reports whether the payment's refunds run on this shard. The index has no other payment.
+func (x *refundIndex) isRefundable(payment block.Payment) bool {
+	return payment.Payee.Shard(x.shardCount) == x.shard
+}
+
 func (x *refundIndex) add(payment block.Payment, amounts block.PaymentTotals) {
-	x.totals[payment] = x.totals[payment].Add(amounts)
+	if x.isRefundable(payment) {
+		x.totals[payment] = x.totals[payment].Add(amounts)
+	}
 }
 
 func (x *refundIndex) subtract(payment block.Payment, amounts block.PaymentTotals) {
@@ -52,16 +61,21 @@ func (x *refundIndex) releaseBlock(body *block.Body) {
 	if x.idleBlocks++; x.idleBlocks > refundIdleBlocks {
 		x.totals, x.indexedNumber, x.isComplete = nil, 0, false
 	}
-	if x.isComplete || body.Number <= x.indexedNumber {
-		body.VisitPaymentTotals(x.subtract)
+	isIndexed := x.isComplete || body.Number <= x.indexedNumber
+	if !isIndexed && len(x.watches) == 0 {
+		return
 	}
-	if len(x.watches) > 0 {
-		body.VisitPaymentTotals(func(payment block.Payment, amounts block.PaymentTotals) {
-			if watch := x.watches[payment]; watch != nil {
-				watch.committed = watch.committed.Add(amounts)
-			}
-		})
-	}
+	body.VisitPaymentTotals(func(payment block.Payment, amounts block.PaymentTotals) {
+		if !x.isRefundable(payment) {
+			return
+		}
+		if isIndexed {
+			x.subtract(payment, amounts)
+		}
+		if watch := x.watches[payment]; watch != nil {
+			watch.committed = watch.committed.Add(amounts)
+		}
+	})
 }
 
 // startWatch returns the baseline for sumSince.

@@ -12,10 +12,11 @@ import (
 
 // commitBuffers holds one block's decoded body and index entries. A pool shares them among the stores of a process.
 type commitBuffers struct {
-	entries      [treeCount][]index.Entry
-	recordValues [][2]uint64
-	decoder      block.BodyDecoder
-	locators     locatorTable
+	entries          [treeCount][]index.Entry
+	recordValues     [][2]uint64
+	decoder          block.BodyDecoder
+	locators         locatorTable
+	refundedPayments map[block.Payment]struct{}
 }
 
 var commitBufferPool freelist.List[commitBuffers]

@@ -84,8 +84,8 @@ func (b *commitBuffers) setIDEntries(body *block.Body, seed uint64) int {
 	body.VisitKeys(func(key block.Key, position int) {
 		entries = append(entries, index.Entry{Key: computeFingerprint(&key, seed), Number: uint64(body.Number), Values: values[position]})
 	})
-	entries = appendRefundEntries(entries, body, values, seed)
 	b.recordValues, b.entries[idTree] = values, entries
+	b.addRefundEntries(body, seed)
 	return size
 }
 

@@ -130,23 +130,24 @@ func computeRefundFingerprint(payment block.Payment, seed uint64) uint64 {
 	return computeFingerprint(&payment.Key, seed^uint64(payment.Payee)*goldenRatioMultiplier)
 }
 
-// appendRefundEntries appends an entry for the body's last successful refund of each payment. values has
-// the entry values of the body's operations.
-func appendRefundEntries(entries []index.Entry, body *block.Body, values [][2]uint64, seed uint64) []index.Entry {
-	var isListed map[block.Payment]bool
+// addRefundEntries adds an entry of the ID tree for the body's last successful refund of each payment. It requires recordValues.
+func (b *commitBuffers) addRefundEntries(body *block.Body, seed uint64) {
+	if b.refundedPayments == nil {
+		b.refundedPayments = make(map[block.Payment]struct{})
+	}
+	clear(b.refundedPayments)
 	for position := range slices.Backward(body.Operations) {
 		refund := &body.Operations[position]
-		if refund.Kind != block.KindRefund || refund.Result != block.ResultOK || isListed[refund.GetRefundedPayment()] {
+		if refund.Kind != block.KindRefund || refund.Result != block.ResultOK {
 			continue
 		}
-		if isListed == nil {
-			isListed = make(map[block.Payment]bool)
+		payment, previousCount := refund.GetRefundedPayment(), len(b.refundedPayments)
+		b.refundedPayments[payment] = struct{}{}
+		if len(b.refundedPayments) > previousCount {
+			entry := index.Entry{Key: computeRefundFingerprint(payment, seed), Number: uint64(body.Number), Values: b.recordValues[position]}
+			b.entries[idTree] = append(b.entries[idTree], entry)
 		}
-		payment := refund.GetRefundedPayment()
-		isListed[payment] = true
-		entries = append(entries, index.Entry{Key: computeRefundFingerprint(payment, seed), Number: uint64(body.Number), Values: values[position]})
 	}
-	return entries
 }
 
 func (r *Record) isRefundOf(key block.Key) bool {
