@@ -84,6 +84,10 @@ func (c *recordChanges) takeFrom(array *recordArray) {
 	groupBytes := merkle.GroupSize * c.recordBytes
 	c.groups = slices.Grow(c.groups[:0], len(c.indexes)*groupBytes)[:len(c.indexes)*groupBytes]
 	for position, index := range c.indexes {
+		if position%merkle.BatchSize == 0 {
+			next := c.indexes[min(position+merkle.BatchSize, len(c.indexes)):]
+			prefetch.Elements(array.records, c.recordBytes, next[:min(merkle.BatchSize, len(next))])
+		}
 		copy(c.groups[position*groupBytes:][:groupBytes], array.records[int(index/merkle.GroupSize)*groupBytes:])
 	}
 	c.longOffsets, c.longResults = c.longOffsets[:0], c.longResults[:0]
