@@ -105,7 +105,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 		s.unflushedEntries += len(entries)
 	}
 	s.unflushedEntries += blockOverheadEntries
-	s.recent.addBlock(entry, body, encoded, buffers.recordValues)
+	s.recent.addBlock(entry, body, encoded, buffers.recordValues, s.catalog.seed)
 	s.activity.addBlock(&s.tip, entry, body)
 	s.tip, s.tipCommitStart = *entry, info.commitStart
 	// Epochs never decrease along the chain.

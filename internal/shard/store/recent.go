@@ -27,7 +27,7 @@ type recentOperations struct {
 }
 
 type recentGeneration struct {
-	records map[block.Key]recentRecord
+	records recentTable
 	// blocks has a zero element for each block that is not cached.
 	blocks    []recentBlock
 	byteCount int
@@ -40,31 +40,23 @@ type recentBlock struct {
 	encoded []byte
 }
 
-type recentRecord struct {
-	offset               uint32
-	blockIndex, position uint16
-}
-
 // addBlock keeps encoded, which may be nil. recordValues has the values of the ID tree's entry for each of body's operations.
-func (r *recentOperations) addBlock(entry *block.Entry, body *block.Body, encoded []byte, recordValues [][2]uint64) {
+func (r *recentOperations) addBlock(entry *block.Entry, body *block.Body, encoded []byte, recordValues [][2]uint64, seed uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := &r.generations[0]
-	if len(current.blocks) == maxGenerationBlocks || len(current.records) >= maxGenerationOperations || current.byteCount >= maxGenerationBytes {
+	if len(current.blocks) == maxGenerationBlocks || current.records.count >= maxGenerationOperations || current.byteCount >= maxGenerationBytes {
 		r.generations = [2]recentGeneration{1: *current}
 	}
 	if r.budget <= 0 || encoded == nil {
 		current.blocks = append(current.blocks, recentBlock{})
 		return
 	}
-	if current.records == nil {
-		current.records = make(map[block.Key]recentRecord, len(r.generations[1].records))
-	}
+	current.records.reserve(max(current.records.count+len(body.Operations), r.generations[1].records.count))
 	for position := range body.Operations {
-		if operation := &body.Operations[position]; operation.Kind != block.KindExpireHold {
-			current.records[operation.Key()] = recentRecord{
-				offset: uint32(recordValues[position][0] >> offsetShift), blockIndex: uint16(len(current.blocks)), position: uint16(position),
-			}
+		if operation := &body.Operations[position]; operation.Kind.HasID() {
+			key := operation.Key()
+			current.records.addRecord(newRecentRecord(computeFingerprint(&key, seed), len(current.blocks), position, recordValues[position][0]>>offsetShift))
 		}
 	}
 	current.blocks = append(current.blocks, recentBlock{number: entry.Header.Number, height: entry.Height, epoch: entry.Header.Epoch, encoded: encoded})
@@ -73,20 +65,22 @@ func (r *recentOperations) addBlock(entry *block.Entry, body *block.Body, encode
 }
 
 // FindRecentOperation returns the record of the operation with the identity key if that is in memory, and decodes it into
-// operation. It reads no disk. FindRecords also visits the records that refer to key.
+// operation, which it may overwrite in any case. It reads no disk. FindRecords also visits the records that refer to key.
 func (s *Store) FindRecentOperation(key block.Key, operation *block.Operation) (_ Record, isFound bool) {
 	r := &s.recent
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.budget = min(r.budget+operationsPerLookup, maxGenerationOperations)
+	fingerprint := computeFingerprint(&key, s.catalog.seed)
 	for index := range r.generations {
 		generation := &r.generations[index]
-		if found, exists := generation.records[key]; exists {
-			source := &generation.blocks[found.blockIndex]
-			reader := codec.NewReader(source.encoded[found.offset:])
-			*operation = block.Operation{}
+		for found := range generation.records.listCandidates(fingerprint) {
+			source := &generation.blocks[found.getBlockIndex()]
+			reader := codec.NewReader(source.encoded[found.getOffset():])
 			operation.Decode(reader)
-			return Record{Number: source.number, Height: source.height, Epoch: source.epoch, Position: int(found.position), Operation: operation}, reader.Err() == nil
+			if reader.Err() == nil && operation.Key() == key {
+				return Record{Number: source.number, Height: source.height, Epoch: source.epoch, Position: found.getPosition(), Operation: operation}, true
+			}
 		}
 	}
 	return Record{}, false
