@@ -14,7 +14,7 @@ type IncomingIndex struct {
 // advanceTo makes the index cover inbox, which is not older than that of the previous call. A height
 // identifies a segment, since a block has at most one for each destination.
 func (x *IncomingIndex) advanceTo(inbox []block.InboxSegment) {
-	if len(x.segments) == 0 || len(inbox) == 0 || x.segments[len(x.segments)-1].Height < inbox[0].Height {
+	if x.shouldRebuild(inbox) {
 		x.segments = nil
 		clear(x.sums)
 	}
@@ -34,6 +34,23 @@ func (x *IncomingIndex) advanceTo(inbox []block.InboxSegment) {
 		}
 	}
 	x.segments = inbox
+}
+
+// shouldRebuild reports whether adding the indexed credits that inbox still has is no more work than subtracting the others.
+func (x *IncomingIndex) shouldRebuild(inbox []block.InboxSegment) bool {
+	const subtractionCost = 2
+	if len(inbox) > 0 && len(x.segments) > 0 && x.segments[0].Height == inbox[0].Height {
+		return false
+	}
+	gain := 0
+	for _, segment := range x.segments {
+		if len(inbox) == 0 || segment.Height < inbox[0].Height {
+			gain += subtractionCost * len(segment.Credits)
+		} else {
+			gain -= len(segment.Credits)
+		}
+	}
+	return gain >= 0
 }
 
 // GetSums returns the sums of inbox, which is not older than that of any earlier call or read. They are valid until the next.
