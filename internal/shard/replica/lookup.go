@@ -85,6 +85,7 @@ func (l *lookupRequest) readMemory(items []lookupItem) []lookupItem {
 		return items
 	}
 	r.env.Loop.RecordWork(len(items))
+	r.storage.store.PrefetchRecentOperations(len(items), func(index int) block.Key { return items[index].Key })
 	var operation block.Operation
 	return slices.DeleteFunc(items, func(item lookupItem) bool {
 		record, isFound := r.storage.store.FindRecentOperation(item.Key, &operation)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -14,6 +15,8 @@ const (
 	maxGenerationBytes      = 4 << 20
 	// operationsPerLookup may be cached for each lookup: reading one from the disk costs about as much as caching twice that.
 	operationsPerLookup = 32
+	// recentBatchKeys have their cache misses overlapped.
+	recentBatchKeys = 64
 )
 
 // recentOperations is a cache of the operations of the newest blocks, which callers poll for. It costs nothing in a store
@@ -53,15 +56,47 @@ func (r *recentOperations) addBlock(entry *block.Entry, body *block.Body, encode
 		return
 	}
 	current.records.reserve(max(current.records.count+len(body.Operations), r.generations[1].records.count))
+	var buffer [recentBatchKeys]recentRecord
+	batch := buffer[:0]
 	for position := range body.Operations {
 		if operation := &body.Operations[position]; operation.Kind.HasID() {
 			key := operation.Key()
-			current.records.addRecord(newRecentRecord(computeFingerprint(&key, seed), len(current.blocks), position, recordValues[position][0]>>offsetShift))
+			batch = append(batch, newRecentRecord(computeFingerprint(&key, seed), len(current.blocks), position, recordValues[position][0]>>offsetShift))
+		}
+		if len(batch) == len(buffer) || position == len(body.Operations)-1 {
+			current.records.addRecords(batch)
+			batch = buffer[:0]
 		}
 	}
 	current.blocks = append(current.blocks, recentBlock{number: entry.Header.Number, height: entry.Height, epoch: entry.Header.Epoch, encoded: encoded})
 	current.byteCount += len(encoded)
 	r.budget -= len(body.Operations)
+}
+
+// PrefetchRecentOperations loads what FindRecentOperation needs for the first of count keys, so that the cache misses overlap.
+func (s *Store) PrefetchRecentOperations(count int, getKey func(index int) block.Key) {
+	var buffer [recentBatchKeys]uint64
+	fingerprints := buffer[:min(count, len(buffer))]
+	for index := range fingerprints {
+		key := getKey(index)
+		fingerprints[index] = computeFingerprint(&key, s.catalog.seed)
+	}
+	r := &s.recent
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range r.generations {
+		prefetchSlots(&r.generations[index].records, fingerprints)
+	}
+	var sum byte
+	for index := range r.generations {
+		generation := &r.generations[index]
+		for _, fingerprint := range fingerprints {
+			for found := range generation.records.listCandidates(fingerprint) {
+				sum += generation.blocks[found.getBlockIndex()].encoded[found.getOffset()]
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // FindRecentOperation returns the record of the operation with the identity key if that is in memory, and decodes it into

@@ -3,6 +3,7 @@ package store
 import (
 	"iter"
 	"math/bits"
+	"runtime"
 )
 
 // A recentRecord has, from its lowest bit: a tag, which is the end of the key's fingerprint; the block's index in its generation;
@@ -51,6 +52,23 @@ func (t *recentTable) reserve(count int) {
 		if record != 0 {
 			t.addRecord(record)
 		}
+	}
+}
+
+// prefetchSlots loads the first slot for each record or fingerprint, in a loop without stores or dependencies.
+func prefetchSlots[T ~uint64](t *recentTable, tagged []T) {
+	var sum recentRecord
+	for index := 0; index < len(tagged) && len(t.slots) > 0; index++ {
+		sum += t.slots[uint64(tagged[index])&recentTagMask&uint64(len(t.slots)-1)]
+	}
+	runtime.KeepAlive(sum)
+}
+
+// addRecords requires reserve.
+func (t *recentTable) addRecords(records []recentRecord) {
+	prefetchSlots(t, records)
+	for _, record := range records {
+		t.addRecord(record)
 	}
 }
 
