@@ -2,6 +2,7 @@ package history
 
 import (
 	"testing"
+	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
@@ -28,6 +29,22 @@ func TestAsOfHeightMustBeRecentAndShowTheCause(t *testing.T) {
 		}
 		if err := c.checkAsOfHeight(event, &submission{request: request}, knownHeight); (err == nil) != test.isValid {
 			t.Errorf("the receipts %v give the error %v, expected isValid %t", c.receipts, err, test.isValid)
+		}
+	}
+}
+
+func TestRefundMayMissOnlyALaterPaymentFromAnotherShard(t *testing.T) {
+	const paymentHeight = 5
+	for _, test := range []struct {
+		payer, knownHeight uint64
+		isValid            bool
+	}{{2, paymentHeight - 1, true}, {2, paymentHeight, false}, {3, paymentHeight - 1, false}} {
+		m, refund := newModel(&Record{ShardCount: 2}), &api.Transfer{Kind: api.Kind_KIND_REFUND, From: 1, To: test.payer, Amount: 1, PaymentId: "payment"}
+		m.addVersion(refund.From, 1).balance = 10
+		m.refundable[getRefundedPayment(refund)], m.paymentHeights[getRefundedPayment(refund)] = 1, paymentHeight
+		event := &api.TransferEvent{Status: api.Status_STATUS_REJECTED, Reason: "payment_not_found", Height: 9, Transfer: refund}
+		if err := m.checkRejection(event, &submission{request: refund}, time.Time{}, test.knownHeight); (err == nil) != test.isValid {
+			t.Errorf("%+v gives the error %v", test, err)
 		}
 	}
 }

@@ -294,6 +294,9 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 	if request.Kind == api.Kind_KIND_RELEASE_OVERFLOW && int64(request.Amount)+m.getVersion(request.To, event.Height).balance > cappedBalance {
 		reasons = append(reasons, "exceeds_credit_limit")
 	}
+	if request.Kind == api.Kind_KIND_REFUND && request.From%m.shardCount != request.To%m.shardCount && m.paymentHeights[getRefundedPayment(request)] > knownHeight {
+		reasons = append(reasons, "payment_not_found")
+	}
 	if cause.group != nil {
 		reasons = append(reasons, linkedFailure)
 	}
