@@ -25,6 +25,8 @@ import (
 // acceptRetryDelay follows a failure to accept, such as a lack of file descriptors.
 const acceptRetryDelay = 20 * time.Millisecond
 
+const maxLoopCount = 4
+
 // Options configure a Server. A zero limit or timeout means the default.
 type Options struct {
 	// NewHandler is called once for each loop, so a handler's state needs no lock.
@@ -32,7 +34,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// Connections limits the connections of all listeners together.
 	Connections connlimit.Options
-	// LoopCount is by default 1, and one more for each doubling of the processors above 4. Fewer loops have larger batches.
+	// LoopCount is by default 1, and one more for each doubling of the processors above 2, up to maxLoopCount. Fewer loops have
+	// larger batches, but saturate beside idle cores.
 	LoopCount int
 
 	// MaxStreams limits the calls of one HTTP/2 connection. A call that was reset counts until it is answered.
@@ -59,7 +62,7 @@ func (o *Options) setDefaults() {
 	if o.Connections.GetLimit == nil {
 		o.Connections.GetLimit = func() int { return math.MaxInt32 }
 	}
-	o.LoopCount = cmp.Or(o.LoopCount, max(bits.Len(uint(runtime.GOMAXPROCS(0)/4)), 1))
+	o.LoopCount = cmp.Or(o.LoopCount, min(max(bits.Len(uint(runtime.GOMAXPROCS(0)/2)), 1), maxLoopCount))
 	// One connection can carry single payments at a high rate, although each stays open until it is final.
 	o.MaxStreams = cmp.Or(o.MaxStreams, 16384)
 	o.StreamWindowBytes = max(o.StreamWindowBytes, 64<<10)
