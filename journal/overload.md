@@ -121,3 +121,19 @@ Nothing tells a flood from a step until it has done harm, so the flood's first s
 
 A shard's limit on its backlog had the same fault: a step to 140,000 a second on one shard with 16 free workers had 5,940 refusals in its first second. The limit now covers two proofs for each worker while
 no block waits for one, and steps to 140,000 and 200,000 had none.
+With that burst the same flood gave 762 against 628 ms over 5 s, and 200 unread streams 613 ms. The goal of +10% is missed for the first, as the price of admitting a step.
+
+## On 32 cores
+
+`scripts/benchmark overload`, with 3 nodes of 4 cores, real proofs and TLS. One run each; no leader changed.
+
+| Payments offered a second, with two reads each | One server loop: final, p99 | Two loops |
+| --- | --- | --- |
+| 120,000 for 60 s | 83,700, 12.7 s | All, 927 ms |
+| 240,000 for 20 s | 60,700, 21.9 s | 146,400, 9.1 s |
+| 120,000, resent after a refusal or 1 s | 5,700, 13.5 s | 30,000, 22.0 s |
+
+With one loop the nodes used 6.1 of their 12 cores, and shedding could not help, since refusals run on that loop too. Small nodes now have one more. Its cost at a normal load was not measured.
+
+The last row misses the goal. A refused read is resent up to 20 times, so the attempts far exceed what the loops can refuse. The generators were saturated as well, and 20 s late, so the row does not separate the two.
+Their jittered resends each took a write, and now leave together every 5 ms; the row precedes that. The next thing to try is holding a refusal back for longer as the overload lasts, which slows such callers.

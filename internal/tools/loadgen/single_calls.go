@@ -23,6 +23,8 @@ const (
 	typicalRequestBytes = 128
 	// indirectAttemptTimeout bounds an attempt on a node that forwards it, since its probes do not show whether it reaches the leader.
 	indirectAttemptTimeout = 10 * time.Second
+	// Delayed resends are due at multiples of resendInterval, so that they share writes.
+	resendInterval = 5 * time.Millisecond
 	// connectDelay lets the pool probe every node before the load starts.
 	connectDelay = 100 * time.Millisecond
 )
@@ -179,6 +181,9 @@ func (c *singleCall) scheduleResend(delay time.Duration) {
 	deadline := c.startedAt.Add(c.caller.options.Timeout)
 	delay = max(rpc.AddJitter(delay), nodepool.ComputeBackoff(c.resendCount))
 	c.resendCount++
+	if delay > resendInterval {
+		delay = time.Until(time.Now().Add(delay + resendInterval).Truncate(resendInterval))
+	}
 	time.AfterFunc(min(delay, time.Until(deadline)), func() {
 		if remaining := time.Until(deadline); remaining > 0 {
 			c.sendAttempt(remaining)

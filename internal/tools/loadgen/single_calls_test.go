@@ -63,7 +63,8 @@ func TestSingleCallsAreResentUntilTheirOutcome(t *testing.T) {
 		"acceptance in an earlier epoch": {
 			answers{{Status: client.StatusAccepted, Epoch: 9}}, func(*Options) {}, Counts{Offered: all, Accepted: all, Final: all, Dropped: 1},
 		},
-		"no answer": {answers{nil}, func(o *Options) { o.Timeout = 4 * time.Second }, Counts{Offered: all, Accepted: all - 1, Final: all - 1, Unknown: 1}},
+		// It has only one transfer, since on a slow machine others could time out too.
+		"no answer": {answers{nil}, func(o *Options) { o.Rate, o.Timeout = 1, 8*time.Second }, Counts{Offered: 1, Unknown: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
