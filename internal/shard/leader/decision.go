@@ -85,7 +85,8 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 		return e.refuseOperation(current, index, verdict{cause: CauseClockLead}), decided
 	}
 	if kind := operations[0].Kind; kind == block.KindRefund || kind == block.KindCapture || admitted == needsVerdict {
-		operations = []block.Operation{e.resolveOperation(&operations[0], waiting)}
+		e.resolved[0] = e.resolveOperation(&operations[0], waiting, &e.resolvedDetails)
+		operations = e.resolved[:]
 	}
 	if admitted == needsVerdict || e.sealer.builder.DependsOnNewCredits(operations) {
 		var result progress
@@ -170,10 +171,10 @@ func (e *executor) findHold(capture *block.Operation, waiting *request) (_ *bloc
 }
 
 // resolveOperation returns a copy of an admitted operation with the inputs that execution takes from the leader: an unknown
-// payee, the totals of a refund's payment so far, and the texts of a capture's hold.
-func (e *executor) resolveOperation(operation *block.Operation, waiting *request) block.Operation {
-	resolved, details := *operation, *operation.GetDetails()
-	resolved.Details = &details
+// payee, the totals of a refund's payment so far, and the texts of a capture's hold. details is the memory for its Details.
+func (e *executor) resolveOperation(operation *block.Operation, waiting *request, details *block.Details) block.Operation {
+	resolved := *operation
+	*details, resolved.Details = *operation.GetDetails(), details
 	details.Resolved.UnknownPayee = e.admission.findUnknownPayee(operation)
 	switch operation.Kind {
 	case block.KindRefund:

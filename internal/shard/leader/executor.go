@@ -40,6 +40,9 @@ type executor struct {
 	prefetched    []block.Operation
 	keys          [sliceOperations + 1]block.Key
 	isCandidate   [sliceOperations + 1]bool
+	// resolved and resolvedDetails last for one call of decideOperation. The builder copies what it executes.
+	resolved        [1]block.Operation
+	resolvedDetails block.Details
 }
 
 // task is a request, or else the operations of call from first to before end.

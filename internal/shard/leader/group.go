@@ -142,7 +142,7 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 		member := &operations[position]
 		hasUnknownPayee = hasUnknownPayee || e.admission.findUnknownPayee(member) != 0
 		if hasUnknownPayee || member.Kind == block.KindRefund || member.Kind == block.KindCapture {
-			*member = e.resolveOperation(member, g.members[position])
+			*member = e.resolveOperation(member, g.members[position], new(block.Details))
 		}
 	}
 	if len(fresh) < len(operations) {
