@@ -69,8 +69,55 @@ hash kernel, at 24 to 33 ns a hash), the leader 1.0, index flushes 0.9 and later
 | Not built | Gain by the profile |
 | --- | --- |
 | While refunds arrive, the leader indexes every payment of its backlog. Only a refund whose payment the store lacks needs more than the other refunds | About 1 µs for each transfer of a shard with refunds |
-| A split's payee tree takes 18 hashes of varying length, which the vector kernel cannot batch | Up to 2 µs for a split |
-| Sorting keys and positions instead of whole index entries | 0.2 µs |
+| A follower could take each record's offset from the decoder instead of encoding the record again | At most 0.2 µs |
+
+## A second pass
+
+The same method, on 10 million accounts with 87.5% across shards. A figure in ms/s is CPU time in a profile of all three nodes or all five orderers.
+
+| Change | Measured | Without | With |
+| --- | --- | --- | --- |
+| `platform/batchhash`: an AVX-512 kernel hashes 16 messages of up to 183 bytes, and a block's payee trees advance one level at a time | ns for a message of 48; of 65 bytes | 86; 133 | 29; 43 |
+| | µs for the leaf of a split with two legs; of a transfer (`BenchmarkOperationsRoot`) | 3.6; 0.20 | 1.05; 0.14 |
+| An orderer keeps 24 bytes of each credit instead of 96 | ms/s in `verifyRun` at 120,000/s. The first profile had a growing heap, which overstates the gain | 119 | 90 |
+| A reading of the suspended time lasts 10 ms, unless the wall clock jumps | ms/s at 20,000 payments and as many refunds | 18 | 4 |
+| The store reuses its map of a block's refunds | The same load | 14 | 2 |
+| The leader indexes only the payments that its shard can refund | ms/s in that map's updates, the same load | 17 | 11 |
+| A closed block prefetches the groups that it copies | ms/s at 120,000/s, also with a growing heap at first | 11 | 3 |
+| The cache of recent operations is a table of 8-byte slots without keys | ms/s to fill and to read it, at 45,000 transfers and 90,000 reads in batches of 50 | 90 | 77 |
+| Its cache misses overlap | The same load | 77 | 40 |
+| The inbox's sums are rebuilt when a block consumes a third of them | The same load | 36 | 20 |
+| The leader resolves a refund or capture in memory that it reuses | Allocations for each; the time was not measured alone | 2 | 0 |
+
+**A wrong guess:** sorting 16-byte keys and positions instead of whole index entries took about 100 ms/s instead of 58, and was dropped. The sort
+itself was no faster, and reading the entries in sorted order missed the cache for each.
+
+The last table has all but the last change, in three runs. Its "before" is about the "after" of the first result, under another
+load of the host. The difference between two clusters that run at the same time is more reliable than either figure.
+
+| µs above the cluster at 2,000/s | Before | After | Goal |
+| --- | --- | --- | --- |
+| A transfer at 60,000/s | 7.8, 6.9, 6.6 | 7.9, 5.9, 5.8 | 8 at 96% |
+| A split with a fee at 30,000/s | 16.2, 19.5, 16.1 | 12.9, 14.3, 12.4 | 12 |
+| The provers' checks of those splits, in cores | 0.46, 0.51, 0.43 | 0.38, 0.38, 0.36 | |
+| The mean of a payment and its refund at 12,000/s each | 24, 19, 29 | 22, 20, 24 | 12 for the refund |
+
+Only the split's gain is clearly above the noise. Holds were not measured again. A tenth of their cost is in three Go maps and two heaps, on the leader and the standby.
+
+## One eighth of the national peak
+
+Before the second pass, on 32 cores with real provers: 125 million accounts in 8 shards, 96% across shards, Zipf 0.99 in each shard, 125,000 transfers
+and 250,000 reads a second, nine tenths of them in gRPC batches of 50. Each run started from idle and took 15 s. None had a refusal or a wrong answer.
+
+| Run | Seconds for which the virtual cores waited for the host | Final p99, ms | Balance and receipt p99, ms | Cores of nodes and orderers |
+| --- | --- | --- | --- | --- |
+| 1 | 22 | 1,151 | 339, 258 | 8.1 |
+| 2 | 21 | 674 | 36, 30 | 6.9 |
+| 3 | 4 | 650 | 32, 26 | 6.7 |
+| Goal | | 750 | 25 | 6 |
+
+**The reads' p99 and the cores miss their goals.** The reads' cause is not known. The generators' own lag was 9 ms at p99 in the best run, and a batch waits for the
+slowest of eight shards, each of which commits a full block in one task. A full block is already sealed at once, so no second proof waits for a turn.
 
 ## Memory for a dormant account
 
