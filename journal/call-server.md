@@ -81,6 +81,11 @@ connection ever shares a write. The limit of 20,000 descriptors on that machine 
   up to 64 MiB arrive. A temporary one gives no window, and resets the stream after a second.
 - Raw system calls hide the order of a test's writes and the server's reads from the race detector, so race builds use package `syscall`.
 
+- Those floods used 200 connections, and a node admits one for each 96 KiB of a quarter of its budget. With 300 connections without a token, each held 740 KB with 16,000 empty HTTP/1.1
+  headers and no body, 234 KB with an incomplete HPACK string, 151 KB after a complete one, and 197 KB with unread answers to pings. The last also took 1.6 GB of kernel buffers, with the clients' side,
+  which a cgroup would count. HTTP/1.1 now counts 32 bytes for each field, as HTTP/2 does. A loop closes unauthenticated connections above 64 KiB once those have 32 MiB, and `TCP_NOTSENT_LOWAT`
+  keeps their output out of the kernel. Closing every unauthenticated connection that stops reading failed a legitimate full-duplex upload. A peer with a token can still fill the buffers of its connections.
+
 ## Connections above the limit
 
 A new connection used to close the oldest unauthenticated one, often itself, before any request. An eighth of the limit is now spare, and cannot become authenticated. Calls there

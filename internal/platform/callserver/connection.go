@@ -48,6 +48,8 @@ type protocol interface {
 	resumeOutput()
 	// holdAnswered notes that call stays attached after its owner is done. It may end the call instead.
 	holdAnswered(call *Call)
+	// getHeaderMemory estimates the bytes of headers that no other limit counts.
+	getHeaderMemory() int
 	// uncountCall follows the end of both the call's attachment and its owner's use.
 	uncountCall(call *Call)
 	// abortCall ends call so that the peer sees a failure.
@@ -83,6 +85,9 @@ type connection struct {
 	// isDirty and isDeferred say whether the connection is in the loop's lists of those names.
 	isDirty, isDeferred bool
 	hasInputEnded       bool
+	// isKernelOutputLimited and heldBytes belong to connection_memory.go.
+	isKernelOutputLimited bool
+	heldBytes             int
 	// input is what the protocol has not consumed, and output what is not yet encrypted.
 	input, output pooledBuffer
 	// stateTime is the time of the last change of state. stallTime is that of the last progress while output is unsent, or zero.
@@ -126,6 +131,7 @@ func (c *connection) join() {
 		c.close()
 		return
 	}
+	c.limitKernelOutput(true)
 	if c.secured != nil {
 		switch c.secured.ConnectionState().NegotiatedProtocol {
 		case http2.NextProtoTLS:
@@ -216,6 +222,7 @@ func (c *connection) processInput(data []byte) {
 	if c.computeInterest() != c.watched {
 		c.markDirty()
 	}
+	c.limitMemory()
 }
 
 func (c *connection) consumeInput(input []byte) int {
@@ -271,9 +278,13 @@ func (c *connection) getRoom() int {
 	return maxBacklogBytes - c.output.getSize() - c.socket.unsent.getSize()
 }
 
+// isCongested reports whether the connection stops reading.
+func (c *connection) isCongested() bool {
+	return c.state == stateOpen && (c.input.getSize() > maxHeaderBytes || c.getRoom() < -maxBacklogBytes)
+}
+
 func (c *connection) computeInterest() interest {
-	isCongested := c.state == stateOpen && (c.input.getSize() > maxHeaderBytes || c.getRoom() < -maxBacklogBytes)
-	return interest{read: !c.hasInputEnded && !isCongested, write: c.socket.unsent.getSize() > 0}
+	return interest{read: !c.hasInputEnded && !c.isCongested(), write: c.socket.unsent.getSize() > 0}
 }
 
 func (c *connection) flush() {
@@ -288,6 +299,7 @@ func (c *connection) flush() {
 			break
 		}
 	}
+	c.limitMemory()
 	c.isDirty = false
 	switch {
 	case c.state == stateClosed:
@@ -322,6 +334,9 @@ func (c *connection) encryptOutput() (err error) {
 func (c *connection) writeOutput() error {
 	if err := c.encryptOutput(); err != nil {
 		return err
+	}
+	if c.isKernelOutputLimited && c.socket.unsent.getSize() > anonymousKernelBytes && c.slot.IsAuthenticated() {
+		c.limitKernelOutput(false)
 	}
 	byteCount, err := c.socket.send()
 	if c.socket.unsent.getSize() == 0 {
@@ -368,6 +383,7 @@ func (c *connection) closeWithCause(cause error) {
 	c.loop.connections[c.socket.descriptor] = nil
 	c.loop.connectionCount--
 	c.slot.Remove()
+	c.setHeldBytes(0)
 	// The protocol may be reading input, so that buffer is left to the garbage collector.
 	c.output.reset()
 	c.socket.unsent.reset()

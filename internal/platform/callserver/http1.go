@@ -17,6 +17,8 @@ type http1Protocol struct {
 	call *Call
 	// chunks decodes the body of call, if that is chunked and has not ended.
 	chunks *chunkDecoder
+	// fieldBytes is the size of the headers of call, as HTTP/2 counts it.
+	fieldBytes int
 	// scannedBytes is the part of an incomplete head that has no end of the head.
 	scannedBytes int
 	// headTime is when the wait for the rest of a head began, or zero. idleTime is when the last call ended.
@@ -71,6 +73,14 @@ func (p *http1Protocol) readHead(input []byte) int {
 		p.refuseRequest(http.StatusBadRequest, "the request is not valid HTTP/1.1")
 		return len(input)
 	}
+	for _, field := range p.call.Header {
+		p.fieldBytes += int(field.Size())
+	}
+	if p.fieldBytes > maxHeaderBytes {
+		p.refuseRequest(http.StatusRequestHeaderFieldsTooLarge, headersTooLarge)
+		return len(input)
+	}
+	p.fieldBytes += len(p.call.Path) + len(p.call.authority)
 	p.isLastCall = p.isLastCall || closesConnection || p.connection.isHealthCheck
 	if p.call.ContentLength < 0 {
 		p.chunks = newChunkDecoder(p.call.receiveData)
@@ -97,6 +107,7 @@ func findHeadEnd(input []byte, start int) int {
 
 func (p *http1Protocol) refuseRequest(status int, message string) {
 	p.isLastCall, p.call.hasRequestEnded, p.call.protoMinor = true, true, 1
+	p.call.Header = nil
 	p.call.refuse(status, message)
 }
 
@@ -268,10 +279,12 @@ func (p *http1Protocol) detachCalls(cause error) {
 		p.chunks = nil
 	}
 	if call := p.call; call != nil {
-		p.call = nil
+		p.call, p.fieldBytes = nil, 0
 		call.detach(cause)
 	}
 }
+
+func (p *http1Protocol) getHeaderMemory() int { return 2 * p.fieldBytes }
 
 // One call at a time needs no limit of memory.
 func (*http1Protocol) holdAnswered(*Call) {}

@@ -49,6 +49,8 @@ type http2Protocol struct {
 	frameReader bytes.Reader
 	decoder     *hpack.Decoder
 	block       headerBlock
+	// maxBlockBytes is the greatest encodedBytes of a block so far.
+	maxBlockBytes int
 	// hasEmptiedTable is set if the peer knows that responses use no dynamic table.
 	hasEmptiedTable bool
 

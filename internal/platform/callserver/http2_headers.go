@@ -54,6 +54,7 @@ func (p *http2Protocol) handleHeaders(frame *http2.HeadersFrame) error {
 // decodeFragment relies on the framer, which admits a CONTINUATION frame only inside a block, and no other frame there.
 func (p *http2Protocol) decodeFragment(fragment []byte, isLast bool) error {
 	p.block.encodedBytes += frameHeaderBytes + len(fragment)
+	p.maxBlockBytes = max(p.maxBlockBytes, p.block.encodedBytes)
 	if p.block.encodedBytes > maxHeaderBlockBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}

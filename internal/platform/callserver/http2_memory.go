@@ -17,6 +17,8 @@ const (
 	heldAnonymous heldKind = iota
 	// heldAnswered calls wait for their peer after the owner has stopped counting them. Above the limit, they are reset.
 	heldAnswered
+	// heldBuffers is not of calls: see connection_memory.go.
+	heldBuffers
 	heldKindCount
 )
 
@@ -36,6 +38,9 @@ func (p *http2Protocol) holdCall(call *Call, kind heldKind) {
 	call.stream.heldKind, call.stream.heldBytes = kind, heldCallBytes[kind]+call.stream.headerBytes
 	p.addHeldBytes(kind, call.stream.heldBytes)
 }
+
+// getHeaderMemory counts the decoder's buffer, which keeps the size of the longest field and may have doubled.
+func (p *http2Protocol) getHeaderMemory() int { return 2*p.maxBlockBytes + p.block.fieldBytes }
 
 // hasRoomForCall applies the limits to a new stream.
 func (p *http2Protocol) hasRoomForCall() bool {

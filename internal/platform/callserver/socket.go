@@ -40,6 +40,22 @@ func (b *pooledBuffer) getBytes() []byte {
 
 func (b *pooledBuffer) getSize() int { return len(b.getBytes()) }
 
+func (b *pooledBuffer) getCapacity() int {
+	if b.buffer == nil {
+		return 0
+	}
+	return b.buffer.Cap()
+}
+
+// shrink moves the content out of a buffer that is far larger.
+func (b *pooledBuffer) shrink() {
+	if b.getCapacity() > 4*b.getSize()+maxRetainedBytes {
+		content := bytes.Clone(b.getBytes())
+		b.reset()
+		b.buffer = bytes.NewBuffer(content)
+	}
+}
+
 // discard removes the first byteCount bytes.
 func (b *pooledBuffer) discard(byteCount int) {
 	if byteCount < b.getSize() {
