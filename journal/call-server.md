@@ -94,7 +94,7 @@ the kernel queues the rest. That wait has a budget of 1 s, plus 1 ms for each co
 
 ## Checks
 
-- h2spec with `--strict` passes 146 of 146, with callbacks and through the adapter, against an echo on loopback. It is not in CI.
+- h2spec with `--strict` passes 146 of 146, with callbacks and through the adapter, against an echo on loopback. `TestServerPassesH2spec` repeats that with callbacks and TLS, in half a second.
 - `TestHandlersBehaveAsWithNetHTTP` compares the adapter with net/http. `FuzzInput` has 400 seeded inputs, and 55,000 more under `go test -fuzz` found nothing.
 - curl (HTTP/1.0, 1.1 and 2, chunked, with `Expect`), grpcurl and Node's `http2` and `https` ran by hand against a node. The tests run grpc-go, Chromium, HAProxy and nginx.
 

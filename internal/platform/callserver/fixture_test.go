@@ -120,6 +120,7 @@ func (c testClient) post(path string, body io.Reader) (testResponse, error) {
 //	/hold     sends the receiver to held after the body
 //	/deadline is /hold with a deadline
 //	/large    answers with largeBody
+//	/short    answers with the start of largeBody
 //	/excess   answers with IsExcess
 //	/panic    panics
 //	any other echoes the body from another goroutine
@@ -200,6 +201,8 @@ func (r *testReceiver) ReceiveBody(body []byte) {
 		r.call.ServeHTTP(r.owner.handler)
 	case "/hold", "/deadline":
 		r.owner.held <- r
+	case "/short":
+		r.call.Respond(Response{Status: http.StatusOK, Body: largeBody[:100]})
 	case "/large":
 		r.call.Respond(Response{Status: http.StatusOK, Body: largeBody})
 	default:
