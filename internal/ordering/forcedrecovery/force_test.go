@@ -2,6 +2,7 @@ package forcedrecovery
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -49,5 +50,13 @@ func TestCutKeepsEveryEntryThatASurvivorOrTheLocationKnowsToBeFinal(t *testing.T
 		if actual := s.chooseKeptPosition("orderer-4", test.locationHeight).GetIndex(); actual != test.expectedIndex {
 			t.Errorf("%s: the log is kept up to entry %d, expected %d", name, actual, test.expectedIndex)
 		}
+	}
+}
+
+func TestRefusalNamesTheNodeThatHasSeenMoreThanTheLogs(t *testing.T) {
+	s, exposed := newTestSurvey(), &wire.ForcedRecoveryReply{ExposedPosition: &wire.LogPosition{Term: 1, Index: 10}}
+	s.replies["orderer-1"], s.replies["node-2"] = exposed, exposed
+	if err := s.CheckSurvivors(); !strings.HasPrefix(fmt.Sprint(err), "node-2 knows that entry 10") {
+		t.Errorf("CheckSurvivors returns %v, expected it to name node-2", err)
 	}
 }

@@ -123,7 +123,8 @@ func (s *Survey) checkSilence() error {
 			return answer.GetEnrollment().GetId() == s.getEnrollment(name).GetId()
 		}
 		if slices.ContainsFunc(s.listAnswers(name), isLost) {
-			return fmt.Errorf("%s answers, so it is not lost: leave it out, or stop it for good. A replacement needs a certificate from 'pollard issue %[1]s --replace'", name)
+			return fmt.Errorf("%s answers, so it is not lost: leave it out if it is a survivor or a registered replacement, and otherwise stop it for good. "+
+				"A replacement needs a certificate from 'pollard issue %[1]s --replace'", name)
 		}
 	}
 	return nil
@@ -178,7 +179,8 @@ func (s *Survey) CheckSurvivors() error {
 		return errors.New("no surviving orderer has a log: " + RestoreAdvice)
 	}
 	last, tail := s.replies[holder].GetState().GetPosition(), s.replies[holder].GetTail()
-	for _, name := range s.listMembers() {
+	// The nodes come first, since the replacement of an orderer repeats their positions under a lost name.
+	for _, name := range slices.Backward(s.listMembers()) {
 		position, exposed := s.replies[name].GetExposedPosition(), s.replies[name].GetState().GetExposed()
 		if last.IsBefore(position) || exposed.GetHeight() > tail.GetHeight() || exposed.GetConfigVersion() > tail.GetConfig().GetVersion() {
 			return fmt.Errorf("%s knows that entry %d of term %d is final, but the longest surviving log, that of %s, ends without it at entry %d of term %d and height %d: %s",
