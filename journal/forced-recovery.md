@@ -49,8 +49,10 @@ The simulator found one fault of liveness in 100 seeds of interruptions. The com
 | With a leader, the names were retired as the configuration had them after the survey, so a concurrent command could retire the replacements. Without one, a late call could | The enrollment IDs must be those of the survey, and both paths check `Pollard-Config-Version`. That adds one survey of 1.5 s to a forced recovery |
 | A node with an empty disk knows the tokens of the genesis, and accepted a revoked one | The token must also be in the longest log's configuration |
 | `issue --replace` puts a replaced node into `client.json`, so it may coordinate, and it knows no other replacement's address. That one stayed unregistered and lost the chain | The answers to the other processes' probes carry the registration |
+| A node that is marked as lost gets no chain, and neither does its replacement until it is registered, which takes a node with the chain. After the loss of every node, the command could thus end the cluster for good | A node whose replacement has replied is retired by the fence and by its registration, and is not marked |
+| A replacement that the operator did not name counted as a survivor, so its predecessor was not retired and caused no cut | The command refuses |
 
-Only the last one showed on real processes. The others came from reading, and each has a test that failed first.
+Only the unregistered replacement showed on real processes. The others came from reading, and each has a test that failed first.
 
 ## What remains
 

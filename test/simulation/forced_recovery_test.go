@@ -70,7 +70,7 @@ func (s *simulation) startRecovery(lost []*machine, handleRefusal func(error) bo
 	s.startOperatorTask("recovery", func(o operator) { o.runRecovery(lost, handleRefusal) })
 }
 
-// runRecovery runs the steps of `pollard cluster recover` through the surviving nodes. It passes a refusal to handleRefusal,
+// runRecovery runs the steps of `pollard cluster recover` through the surviving nodes and the replacements. It passes a refusal to handleRefusal,
 // which reports whether to repeat the command.
 func (o operator) runRecovery(lost []*machine, handleRefusal func(error) bool) {
 	request := new(pollardv1.RecoverClusterRequest)
@@ -79,7 +79,7 @@ func (o operator) runRecovery(lost []*machine, handleRefusal func(error) bool) {
 	}
 	var response *pollardv1.RecoverClusterResponse
 	o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
-		if slices.ContainsFunc(lost, func(m *machine) bool { return m.node == backend.node }) {
+		if slices.ContainsFunc(lost, func(m *machine) bool { return m.node == backend.node && m.enrollmentID == "" }) {
 			return fmt.Errorf("%s is lost", backend.node.Name())
 		}
 		response, err = backend.newRecoveryService().RecoverCluster(ctx, request)
@@ -353,6 +353,13 @@ func TestRecoveryIsRefused(t *testing.T) {
 		"if another process is silent": func(s *simulation) {
 			defer s.crash(s.orderers[0], s.orderers[1], s.orderers[2], s.nodes[1])()
 			s.requireRefusal("no answer from orderer-3, node-2", s.orderers[:2]...)
+		},
+		"if a replacement is not named": func(s *simulation) {
+			restart := s.crash(s.orderers[:3]...)
+			s.startReplacements(s.nodes[0])
+			s.requireRefusal("node-1 is a replacement", s.orderers[:3]...)
+			restart()
+			s.replaceMachines(s.nodes[0])
 		},
 		"if a node has seen more than the logs": func(s *simulation) {
 			heal := s.isolate(s.orderers[3:]...)

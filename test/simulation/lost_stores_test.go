@@ -119,3 +119,20 @@ func TestShardWhoseNodesAreAllLostIsRebuiltOnOthers(t *testing.T) {
 		s.replaceMachines(lost...)
 	}, func(p *parameters) { p.hasLocation = true })
 }
+
+func TestRecoveryAfterTheLossOfEveryNode(t *testing.T) {
+	t.Parallel()
+	for _, lostOrdererCount := range []int{0, 3} {
+		t.Run(fmt.Sprint("lostOrdererCount=", lostOrdererCount), func(t *testing.T) {
+			t.Parallel()
+			runLossScenario(t, func(s *simulation) {
+				lost, _ := s.crashUploadedShard()
+				s.runFor(time.Second)
+				lost, s.hasOrdererLostData = append(lost, s.orderers[:lostOrdererCount]...), true
+				s.startReplacements(lost...)
+				s.recoverCluster(lost...)
+				s.requireRecovery()
+			}, func(p *parameters) { p.nodeCount, p.hasLocation = 3, true })
+		})
+	}
+}

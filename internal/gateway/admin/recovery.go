@@ -64,7 +64,7 @@ func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.Recover
 	}
 	response := new(pollardv1.RecoverClusterResponse)
 	if survey.HasLeader() {
-		err = s.markLost(ctx, names, survey.GetConfig())
+		err = s.markLost(ctx, survey.OmitReplacedNodes(names), survey.GetConfig())
 	} else {
 		err = convertRecoveryError(ctx, s.forceRecovery(ctx, survey, response))
 	}

@@ -39,7 +39,7 @@ func (s *Survey) Force(ctx context.Context, location LocationState) (block.Gener
 	if _, err := s.runStep(ctx, []string{holder}, &wire.ForcedRecoveryRequest{
 		Step: wire.ForcedRecoveryRequest_STEP_APPEND, Retirements: retirements, Incarnations: incarnations,
 		LastPosition: s.replies[holder].GetState().GetPosition(), KeptPosition: kept,
-		Command: &wire.ForcedRecovery{LostNames: s.lostNames, Generation: retirements.GetGeneration()},
+		Command: &wire.ForcedRecovery{LostNames: s.OmitReplacedNodes(s.lostNames), Generation: retirements.GetGeneration()},
 	}); err != nil {
 		return 0, err
 	}

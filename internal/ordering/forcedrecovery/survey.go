@@ -174,6 +174,11 @@ func (s *Survey) CheckSurvivors() error {
 	if silent := filterNames(s.listSurvivors(), func(name string) bool { return !s.hasReplied(name) }); len(silent) > 0 {
 		return fmt.Errorf("no answer from %s, which may have seen final blocks: start each of them, or name it as lost too", strings.Join(silent, ", "))
 	}
+	for _, name := range s.listSurvivors() {
+		if s.replies[name].GetEnrollmentId() != s.getEnrollment(name).GetId() {
+			return fmt.Errorf("%s is a replacement, and the process that it replaces may have seen final blocks: name it as lost too", name)
+		}
+	}
 	holder := s.findLongestLog()
 	if holder == "" {
 		return errors.New("no surviving orderer has a log: " + RestoreAdvice)
@@ -199,3 +204,9 @@ const RestoreAdvice = "bring back a lost process, or use 'pollard restore --from
 
 // ListLost returns the named processes, and those that an earlier recovery has retired and that are not replaced.
 func (s *Survey) ListLost() []string { return s.lostNames }
+
+// OmitReplacedNodes returns the names that the chain is to mark as lost. A marked node gets no chain until another one has
+// registered its replacement, and every node may be lost. So a replacement that has replied just awaits its registration.
+func (s *Survey) OmitReplacedNodes(names []string) []string {
+	return filterNames(names, func(name string) bool { return chain.FindNode(s.config, name) == nil || !s.hasReplied(name) })
+}
