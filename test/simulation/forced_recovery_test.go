@@ -30,7 +30,10 @@ func (m *machine) buildRecoveryHost() forcedrecovery.Host {
 	registration, _ := proto.Marshal(&pollardv1.RegisterProcessRequest{ // It has only valid strings.
 		Role: string(m.role), Name: m.name, Address: unusedAddress, Endpoint: "http://" + unusedAddress, EnrollmentId: m.enrollmentID,
 	})
-	return forcedrecovery.Host{EnrollmentID: m.enrollmentID, Registration: registration, RefusePeers: func(record *wire.Retirements) { m.retirements = record }}
+	return forcedrecovery.Host{
+		GetIdentity: func() (string, []byte) { return m.enrollmentID, registration },
+		RefusePeers: func(record *wire.Retirements) { m.retirements = record },
+	}
 }
 
 // refuseRetiredPeers stands in for the transport's check of certificates.
@@ -136,7 +139,8 @@ func (s *simulation) replaceMachines(machines ...*machine) {
 		for _, m := range machines {
 			s.startReplacements(m)
 			request := &pollardv1.RegisterProcessRequest{Replace: true}
-			_ = proto.UnmarshalOptions{Merge: true}.Unmarshal(m.buildRecoveryHost().Registration, request) // It was just encoded.
+			_, registration := m.buildRecoveryHost().GetIdentity()
+			_ = proto.UnmarshalOptions{Merge: true}.Unmarshal(registration, request) // It was just encoded.
 			callAdmin(o, (*admin.Service).RegisterProcess, request)
 		}
 	})

@@ -27,15 +27,24 @@ func (d *daemon) updateRevocations(change func(*revocationSources)) {
 
 // buildRecoveryHost follows loadChainConfig.
 func (d *daemon) buildRecoveryHost() forcedrecovery.Host {
-	host := forcedrecovery.Host{EnrollmentID: d.transport.BuildHello().GetEnrollmentId(), RefusePeers: func(record *wire.Retirements) {
-		d.updateRevocations(func(sources *revocationSources) { sources.retirements = record })
-	}}
+	var encoded []byte
 	registration, err := d.Process.LoadRegistration()
 	if err == nil {
-		host.Registration, err = proto.Marshal(registration)
+		encoded, err = proto.Marshal(registration)
 	}
 	if err != nil {
 		d.Logger.Warn("'pollard cluster recover' will not be able to register this process", "error", err)
 	}
-	return host
+	return forcedrecovery.Host{
+		GetIdentity: func() (string, []byte) {
+			id := d.transport.BuildHello().GetEnrollmentId()
+			if id != registration.GetEnrollmentId() { // Another config directory has been installed since the start.
+				return id, nil
+			}
+			return id, encoded
+		},
+		RefusePeers: func(record *wire.Retirements) {
+			d.updateRevocations(func(sources *revocationSources) { sources.retirements = record })
+		},
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/placement"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -44,7 +45,7 @@ func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.Recover
 	if len(names) == 0 || len(names) > chain.MaxOrderers+chain.MaxNodes {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "lost has %d names, expected 1 to %d", len(names), chain.MaxOrderers+chain.MaxNodes)
 	}
-	if err := version.RequireActive(chain.GetActiveVersion(known), version.V5, "a recovery"); err != nil {
+	if err := version.RequireActive(s.findActiveVersion(ctx, known), version.V5, "a recovery"); err != nil {
 		return nil, err
 	}
 	survey, err := forcedrecovery.TakeSurvey(ctx, func(ctx context.Context, round forcedrecovery.Round) (forcedrecovery.Replies, error) {
@@ -83,6 +84,17 @@ func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.Recover
 		}
 	}
 	return response, nil
+}
+
+// findActiveVersion asks the peers too, since a node with an empty disk knows only the version of the genesis.
+func (s *Service) findActiveVersion(ctx context.Context, known *wire.Config) uint32 {
+	active := chain.GetActiveVersion(known)
+	if active < version.V5 {
+		for _, process := range s.node.SurveyProcesses(ctx, discovery.ListProcesses(known)) {
+			active = max(active, process.Hello.GetMinVersion())
+		}
+	}
+	return active
 }
 
 func convertRecoveryError(ctx context.Context, err error) error {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -96,5 +97,18 @@ func TestRecoveryRefusesATokenThatOnlyTheLongestLogRevokes(t *testing.T) {
 	requireNoError(t, getError(f.service.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: "root"})))
 	if err := f.recoverCluster(); f.isFenced || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("the call returns %v, and isFenced is %v, expected a refusal of the token", err, f.isFenced)
+	}
+}
+
+func TestNodeThatKnowsOnlyTheGenesisOfAnUpgradedClusterRecoversIt(t *testing.T) {
+	for _, activeVersion := range []uint32{version.V4, version.V5} {
+		f := newRecoveryFixture(t, false)
+		genesis := proto.CloneOf(f.model.view.Config)
+		genesis.ActiveVersion = version.V4
+		f.service.Recovery.GetKnownConfig = func() *wire.Config { return genesis }
+		f.model.processes = map[string]discovery.Process{"orderer-1": {Hello: &wire.Hello{MinVersion: activeVersion, MaxVersion: version.V5}}}
+		if err := f.recoverCluster(); f.isFenced != (activeVersion == version.V5) {
+			t.Errorf("in cluster version %d the call returns %v, and isFenced is %v", activeVersion, err, f.isFenced)
+		}
 	}
 }

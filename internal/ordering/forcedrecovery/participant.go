@@ -14,9 +14,8 @@ import (
 
 // Host is what the process around a Participant supplies. The zero value has no enrollment ID and refuses no peer.
 type Host struct {
-	// EnrollmentID and Registration are the fields of wire.ForcedRecoveryReply.
-	EnrollmentID string
-	Registration []byte
+	// GetIdentity returns those fields of wire.ForcedRecoveryReply, which a reload of the credentials can change. It must not block.
+	GetIdentity func() (enrollmentID string, registration []byte)
 	// RefusePeers must make the network drop every further message of the retired processes. NewParticipant calls it too.
 	RefusePeers func(*wire.Retirements)
 }
@@ -111,8 +110,10 @@ func (p *Participant) handleRequest(coordinator string, request *wire.ForcedReco
 	sendReply := func(reply *wire.ForcedRecoveryReply) {
 		p.Loop.Post(func() {
 			reply.Step, reply.Attempt, reply.Round = request.GetStep(), request.GetAttempt(), request.GetRound()
-			reply.EnrollmentId, reply.Registration, reply.Retirements = p.EnrollmentID, p.Registration, p.record.Load()
-			reply.ProbeAnswers = p.probeAnswers[request.GetAttempt()]
+			reply.Retirements, reply.ProbeAnswers = p.record.Load(), p.probeAnswers[request.GetAttempt()]
+			if p.GetIdentity != nil {
+				reply.EnrollmentId, reply.Registration = p.GetIdentity()
+			}
 			p.Network.Send(coordinator, reply)
 		})
 	}
