@@ -51,14 +51,17 @@ The simulator found one fault of liveness in 100 seeds of interruptions. The com
 | `issue --replace` puts a replaced node into `client.json`, so it may coordinate, and it knows no other replacement's address. That one stayed unregistered and lost the chain | The answers to the other processes' probes carry the registration |
 | A node that is marked as lost gets no chain, and neither does its replacement until it is registered, which takes a node with the chain. After the loss of every node, the command could thus end the cluster for good | A node whose replacement has replied is retired by the fence and by its registration, and is not marked |
 | A replacement that the operator did not name counted as a survivor, so its predecessor was not retired and caused no cut | The command refuses |
+| In an upgraded cluster, a replacement node knows only the genesis's version, and told the operator to finish the upgrade | It asks its peers for their lowest version |
+| A process reported the enrollment ID of its start. After a reload of its credentials it looked like its own replacement, and could be declared lost while it ran | It reports the current one |
 
-Only the unregistered replacement showed on real processes. The others came from reading, and each has a test that failed first.
+Only the unregistered replacement first showed on real processes. The others came from reading. Each has a test that failed first.
 
 ## What remains
 
 - What only a lost node has recorded as final is lost if no surviving log has it, or if it follows the cut. The new generation keeps its IDs from being used again.
 - If a node has seen more than the surviving logs hold, the command refuses, and the way out is a restore from the disks.
 - A survivor that loses its disk while a retired majority of the orderers runs can hear those first. If it is a node, and takes a block from them, the orderers halt as after any fork.
+- If the command's own host reaches nodes that were only cut off, it can send a registration to them. `status` then shows that replacement as unregistered.
 - A height of the old generation counts as shared up to the end of the kept log, although a cut-off majority may have ordered other blocks at its last heights.
 
 ## Evidence

@@ -97,6 +97,20 @@ func TestRecoverAfterTheLossOfThreeOrderersAndARestartOfEveryNode(t *testing.T) 
 	load.finishAndCheck(t, c)
 }
 
+func TestRecoverHearsANodeThatHasReloadedAnotherEnrollment(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Shards: 1})
+	harness.RunCommand(t, "issue", "node-3", "--replace", "--cluster-dir", c.Directory).RequireSuccess(t)
+	harness.WaitUntil(t, func() error {
+		if c.GetProcess("node-3").GetMetric(t, "pollard_certificate_reloads_total") == 0 {
+			return fmt.Errorf("node-3 has not reloaded its certificate")
+		}
+		return nil
+	})
+	c.RunCommand(t, "cluster", "replace", "node-3", "--config", c.LoadDirectory(t).FindProcess("node-3").Directory).RequireSuccess(t)
+	c.RunCommand(t, "cluster", "recover", "--lost", "node-3").RequireFailure(t, "node-3 answers")
+}
+
 func TestDeadNodeIsReplacedAndOneCopyIsThenEnough(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 4, Shards: 2})
