@@ -208,5 +208,7 @@ func (s *Survey) ListLost() []string { return s.lostNames }
 // OmitReplacedNodes returns the names that the chain is to mark as lost. A marked node gets no chain until another one has
 // registered its replacement, and every node may be lost. So a replacement that has replied just awaits its registration.
 func (s *Survey) OmitReplacedNodes(names []string) []string {
-	return filterNames(names, func(name string) bool { return chain.FindNode(s.config, name) == nil || !s.hasReplied(name) })
+	return filterNames(names, func(name string) bool {
+		return chain.FindNode(s.config, name) == nil || len(s.replies[name].GetRegistration()) == 0
+	})
 }
