@@ -1,0 +1,35 @@
+# The outside check of the wallet rules
+
+**Problem.** The wallet model, the reference model and the history checker were written together with the rules that they check, so a
+misreading would be in all of them.
+
+**Method.** A second model was written in Python from the manual alone. JSON clients ran against real processes, each in its own network
+namespace, and the model then replayed the feed. It compares every diversion, rejection, label, statement entry, search, list of holds, total and export,
+and every account after every block of its shard. The only inputs that it takes from a block's body are the leader's free choices: where
+each inbox segment is consumed, and which version of the limit rules is adopted. Each of 18 falsifications of a correct record is reported.
+
+| Dimension | Covered |
+| --- | --- |
+| Load | 32 to 40 clients, with single calls and batches; 300 to 14,000 operations in a run; random profiles, codes and own limits; three assets; IDs that several payers share |
+| Time | An offset that puts midnight inside the run, and later changes of the offset. No month ended |
+| Faults | Kills, pauses, partitions and empty disks |
+| Procedures | An upgrade from 34da23f with a step back; an import; restores after a seal and from disks; a forced recovery; expiry; a rebuild from the location |
+| Shapes | 12 accounts; 64 shards; 3 s proofs |
+| Bounds | Amounts and limits up to 2^63 - 1, 64 assets, system and impossible account IDs, every scope; the largest groups and segments with the longest labels, all diverted |
+
+## What it found
+
+No account kept or spent more than a limit, and no read was wrong. All three faults are fixed, with tests.
+
+| Fault | Found by | Cause |
+| --- | --- | --- |
+| A rejected refund of a diverted credit that is not refundable made every later audit fail | Random requests, and the audit after them | The store left out the diverted amount of such a credit, and the audit did not |
+| Money that a closed account's limit of 0 had diverted could never be paid out | Reading | Each rule was right by itself: a closed account took no change, and a diverted return can only be released |
+| A payee's evidence of a release or a return was refused | Verifying evidence of every kind | The check for a hold's payee read a field that these kinds use for another party |
+
+## Wrong guesses
+
+- A restored cluster reported damaged stores. The binary had been replaced during the run, across a change of the unreleased state root.
+- The model first expected `available` to give the whole room to ordinary credits. A forced credit that is ahead in the inbox takes room below `maxBalance`, so the ledger was right.
+- A rejected linked group can write three accounts for each unit of weight, while `maxAccountsPerWeight` is 2: a payer, a payee and an overflow account. The set
+  of visited accounts has more than four slots for each unit, so it cannot fill.
