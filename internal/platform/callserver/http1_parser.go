@@ -14,7 +14,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-var errInvalidHead = errors.New("invalid version, host or header name")
+var errInvalidHead = errors.New("invalid version, host, header name or framing")
 
 // http1Parser runs the parser of net/http on complete heads.
 type http1Parser struct {
@@ -30,7 +30,7 @@ func (p *http1Parser) parseHead(head []byte, call *Call) (closesConnection bool,
 	if err != nil {
 		return true, err
 	}
-	if request.ProtoMajor != 1 || !httpguts.ValidHostHeader(request.Host) {
+	if request.ProtoMajor != 1 || !httpguts.ValidHostHeader(request.Host) || hasIgnoredFraming(request, head) {
 		return true, errInvalidHead
 	}
 	for name, values := range request.Header {
@@ -49,6 +49,17 @@ func (p *http1Parser) parseHead(head []byte, call *Call) (closesConnection bool,
 		call.Path = request.URL.RequestURI()
 	}
 	return request.Close, nil
+}
+
+// hasIgnoredFraming reports whether head has a header about the body's end that the parser has dropped, and that a proxy may obey.
+func hasIgnoredFraming(request *http.Request, head []byte) bool {
+	switch {
+	case request.ProtoMinor == 0:
+		return bytes.Contains(bytes.ToLower(head), []byte("\ntransfer-encoding:"))
+	case request.ContentLength < 0:
+		return bytes.Contains(bytes.ToLower(head), []byte("\ncontent-length:"))
+	}
+	return false
 }
 
 // chunkDecoder runs the blocking decoder of net/http as a coroutine, which yields when it needs more input.

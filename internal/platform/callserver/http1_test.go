@@ -120,3 +120,18 @@ func TestHTTP1Timeouts(t *testing.T) {
 		})
 	}
 }
+
+// A proxy may end such a body elsewhere, and the rest would then be a request that it has not seen.
+func TestRequestWithAmbiguousFramingIsRefused(t *testing.T) {
+	for _, head := range []string{
+		"POST /echo HTTP/1.1\r\nContent-Length: 27\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		"POST /echo HTTP/1.0\r\nConnection: keep-alive\r\ntransfer-ENCODING: chunked\r\n\r\n",
+	} {
+		owner := newTestOwner()
+		c := owner.start(t, Options{}).dial(t)
+		c.writeText(head + "GET /echo HTTP/1.1\r\n\r\n")
+		requireEqual(t, "the status", c.readHTTP1Response().status, http.StatusBadRequest)
+		c.waitForClose()
+		requireEqual(t, "the number of calls", owner.startCount.Load(), 0)
+	}
+}
