@@ -79,6 +79,7 @@ connection ever shares a write. The limit of 20,000 descriptors on that machine 
   their peers above 32 MiB. Floods of pings, resets, static files, anonymous calls, unread calls and large headers from 200 connections then peaked at 339 to 391 MB, and `/readyz` always passed.
 - A refusal before the end of the body was followed by `RST_STREAM(NO_ERROR)`, as RFC 9113 allows. curl 7.88 reports that as a broken stream and drops the response. A permanent error now lets
   up to 64 MiB arrive. A temporary one gives no window, and resets the stream after a second.
+- The parser of net/http drops one of two headers that disagree about the end of a body, so the rest was served as a request. Such a head is now refused.
 - Raw system calls hide the order of a test's writes and the server's reads from the race detector, so race builds use package `syscall`.
 
 - Those floods used 200 connections, and a node admits one for each 96 KiB of a quarter of its budget. With 300 connections without a token, each held 740 KB with 16,000 empty HTTP/1.1
