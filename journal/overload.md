@@ -133,7 +133,8 @@ With that burst the same flood gave 762 against 628 ms over 5 s, and 200 unread 
 | 240,000 for 20 s | 60,700, 21.9 s | 146,400, 9.1 s |
 | 120,000, resent after a refusal or 1 s | 5,700, 13.5 s | 30,000, 22.0 s |
 
-With one loop the nodes used 6.1 of their 12 cores, and shedding could not help, since refusals run on that loop too. Small nodes now have one more. Its cost at a normal load was not measured.
+With one loop the nodes used 6.1 of their 12 cores, and shedding could not help, since refusals run on that loop too. Small nodes now have one more. At the peak itself, one loop shed half of the reads on 5.1 cores in a run on a busy host, and two served all on 4.9.
 
 The last row misses the goal. A refused read is resent up to 20 times, so the attempts far exceed what the loops can refuse. The generators were saturated as well, and 20 s late, so the row does not separate the two.
-Their jittered resends each took a write, and now leave together every 5 ms; the row precedes that. The next thing to try is holding a refusal back for longer as the overload lasts, which slows such callers.
+Their jittered resends each took a write, and now leave together every 5 ms, which changed nothing: 30,000 again.
+With timeouts of 1 s alone, on a busy host, 120,000 offered gave 40,700, and 240,000 gave 10,900 with four leader changes. The generators were 20 to 25 s late there too. The next thing to try is holding a refusal back for longer as the overload lasts, which slows such callers.
