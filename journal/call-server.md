@@ -79,6 +79,8 @@ connection ever shares a write. The limit of 20,000 descriptors on that machine 
   their peers above 32 MiB. Floods of pings, resets, static files, anonymous calls, unread calls and large headers from 200 connections then peaked at 339 to 391 MB, and `/readyz` always passed.
 - A refusal before the end of the body was followed by `RST_STREAM(NO_ERROR)`, as RFC 9113 allows. curl 7.88 reports that as a broken stream and drops the response. A permanent error now lets
   up to 64 MiB arrive. A temporary one gives no window, and resets the stream after a second.
+- Admission charged a call only the text of its headers. 1,900 empty ones cost a peer a byte each and took about 90 KB, for a charge of 6. Each field now has a fixed cost too, and `:authority` a limit.
+  A query of up to 64 KiB is still not charged, on a call that counts as 24 KiB.
 - The parser of net/http drops one of two headers that disagree about the end of a body, so the rest was served as a request. Such a head is now refused.
 - Raw system calls hide the order of a test's writes and the server's reads from the race detector, so race builds use package `syscall`.
 

@@ -72,7 +72,7 @@ func (c *Call) Admit(token Token, class Class, headers iter.Seq2[string, []strin
 	fixedBytes := classes[class].callBytes
 	for name, values := range headers {
 		for _, value := range values {
-			fixedBytes += int64(len(name) + len(value))
+			fixedBytes += int64(headerFieldBytes + len(name) + len(value))
 		}
 	}
 	return c.admit(token, class, fixedBytes)

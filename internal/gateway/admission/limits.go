@@ -27,6 +27,8 @@ const (
 	callBytes = 24 << 10
 	// inlineCallBytes is callBytes without the goroutine and the buffers of net/http.
 	inlineCallBytes = 4 << 10
+	// headerFieldBytes covers a header without its text, in the server's list and in the maps of net/http and Connect.
+	headerFieldBytes = 128
 	// SmallRequestBytes is the size up to which a request takes no memory besides that of its call and its elements.
 	SmallRequestBytes = 1 << 10
 	// largeRequestBytes is the size from which reading a request costs more than its call.

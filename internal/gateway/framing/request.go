@@ -15,6 +15,9 @@ import (
 // These are the greatest numbers that the timeout headers may have.
 const maxGRPCTimeout, maxConnectTimeout = 99_999_999, 9_999_999_999
 
+// fieldBytes is the memory of a header without its text, in a list that has grown.
+const fieldBytes = 56
+
 // Request is what the headers of a unary call say.
 type Request struct {
 	Protocol *Protocol
@@ -22,7 +25,7 @@ type Request struct {
 	Timeout time.Duration
 	// Authorization and Replay are the values of those headers.
 	Authorization, Replay string
-	// HeaderBytes is the size of all names and values.
+	// HeaderBytes is the memory of all fields.
 	HeaderBytes int
 }
 
@@ -31,7 +34,7 @@ func ParseRequest(header []callserver.Field, protoMajor int) (request Request, i
 	var contentType, grpcTimeout, connectTimeout string
 	// The first value of a repeated header counts.
 	for _, field := range slices.Backward(header) {
-		request.HeaderBytes += len(field.Name) + len(field.Value)
+		request.HeaderBytes += fieldBytes + len(field.Name) + len(field.Value)
 		switch field.Name {
 		case "content-type":
 			contentType = field.Value

@@ -89,3 +89,12 @@ func TestHTTP1CountsEachFieldAsHTTP2Does(t *testing.T) {
 		requireEqual(t, "the status", c.readHTTP1Response().status, expected)
 	}
 }
+
+// A call's owner charges its Header, which lacks the authority.
+func TestLongAuthorityIsRefused(t *testing.T) {
+	c := newTestOwner().start(t, Options{}).dialHTTP2(t)
+	for index, name := range []string{":authority", "host"} {
+		requireNoError(t, c.writeHeaders(uint32(2*index+1), "/echo", false, name, strings.Repeat("a", 2000)))
+		requireEqual(t, "the reset's code", readFrame[*http2.RSTStreamFrame](c).ErrCode, http2.ErrCodeProtocol)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	maxHeaderBlockBytes = 2 * maxHeaderBytes
 	// maxOpenHeaderBytes limits the headers of all calls on a connection: 2 KiB for each of 16,384.
 	maxOpenHeaderBytes = 32 << 20
+	// maxAuthorityBytes is far above a DNS name with a port. A call's owner cannot see that field, and so does not count its memory.
+	maxAuthorityBytes = 1 << 10
 )
 
 // headerBlock is the state of the HEADERS and CONTINUATION frames that are being decoded.
@@ -155,7 +157,8 @@ func (p *http2Protocol) checkRequest(block *headerBlock) http2.ErrCode {
 	call := block.call
 	isComplete := block.pseudoHeaders&hasScheme != 0 && httpguts.ValidHeaderFieldName(call.Method) && (strings.HasPrefix(call.Path, "/") || call.Path == "*")
 	switch {
-	case block.isMalformed, !isComplete && block.fieldBytes <= maxHeaderBytes, block.endsStream && call.ContentLength > 0:
+	case block.isMalformed, !isComplete && block.fieldBytes <= maxHeaderBytes, block.endsStream && call.ContentLength > 0,
+		len(call.authority) > maxAuthorityBytes:
 		return http2.ErrCodeProtocol
 	case p.state == http2Draining, !p.hasRoomForCall():
 		return http2.ErrCodeRefusedStream
