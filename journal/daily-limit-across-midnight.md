@@ -34,7 +34,7 @@ day of a shard's blocks later. Bodies that the previous release has deleted on t
 `TestKnownBugLateDebitsThatThePreviousReleaseArchivedAreCounted` is the expected failure for the deleted bodies.
 
 **Tests.** `TestDailyLimitCountsADebitWhoseOrderingStallsPastMidnight`, `TestFirstDebitOfADayWaitsForTheEarlierDaysBlocks`, `TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted`,
-`TestReadOrderedDaySumsTheLateDebits`, and in the simulation `TestDailyLimitCountsADebitThatProversDelayPastMidnight`. The models of the simulation and of the history checker compute
+`TestReadOrderedPeriodSumsTheLateDebits`, and in the simulation `TestDailyLimitCountsADebitThatProversDelayPastMidnight`. The models of the simulation and of the history checker compute
 the late debits from the chain's timestamps. `TestDebitsThatAreOrderedOnOneDayStayWithinTheDailyLimit` covers version 3. No test crosses midnight on real processes, whose clock the tests cannot set.
 
 With the simulation's start moved to 10 s before midnight, 200 random seeds passed. The first such run failed 10 of 120, through a mistake in the model: a rejected group's

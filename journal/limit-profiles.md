@@ -24,8 +24,7 @@ The goal is 2 s. The second row **misses it**: two workers ordered 6.4 blocks a 
 A counter has a sum and its period: the last day and the offset. Its end alone would not give `GetAccounts` the day's name after a change of the offset. A debit counter gets a serial
 number from the shard's summary only when a hold counts against it, so most accounts store none. A hold stores the two numbers and no amounts, since its amount never changes.
 
-A debit that is ordered after midnight counts against both days, but only against the earlier month. The leader knows the late debits of the current day alone. So the sum of a month
-by execution never exceeds its limit, whereas a statement's can, by the debits that were in flight when the month began.
+A debit that is ordered after midnight at first counted against both days, but only against the earlier month. [That gap is closed](monthly-limit-across-months.md).
 
 ## Cost
 

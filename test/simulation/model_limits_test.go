@@ -39,7 +39,10 @@ func (m *model) getLimits(id block.AccountID) block.Limits {
 
 // getPeriod returns the day or the month that contains now on the shard of id.
 func (m *model) getPeriod(id block.AccountID, kind block.LimitKind, now block.Timestamp) block.Period {
-	offset := m.getShard(id).rules.GetOffset()
+	return getPeriodUnder(m.getShard(id).rules.GetOffset(), kind, now)
+}
+
+func getPeriodUnder(offset block.UTCOffset, kind block.LimitKind, now block.Timestamp) block.Period {
 	local := now.Time().Add(time.Duration(offset) * time.Minute)
 	for kind.IsMonthly() && local.AddDate(0, 0, 1).Day() != 1 {
 		local = local.AddDate(0, 0, 1)
@@ -47,16 +50,24 @@ func (m *model) getPeriod(id block.AccountID, kind block.LimitKind, now block.Ti
 	return block.Period{LastDay: uint32(local.Unix() / (24 * 60 * 60)), Offset: offset}
 }
 
-// getSum starts a day with the debits that were ordered on it and executed earlier, as far as the ended sum has them.
+// getSum starts a period with the debits that were ordered in it and executed earlier, as far as the ended sum has them. The
+// period is that of the current offset or of the ended sum's, whichever has more.
 func (m *model) getSum(id block.AccountID, kind block.LimitKind, now block.Timestamp) (sum uint64) {
-	counter, today := m.accounts[id].counters[kind], m.getPeriod(id, kind, now)
+	counter := m.accounts[id].counters[kind]
 	if now < counter.Period.GetEnd() {
 		return counter.Sum
 	}
-	for _, debit := range m.debitHistories[id].debits {
-		if kind == block.DailyDebitLimit && m.getPeriod(id, kind, debit.orderedAt) == today && m.getPeriod(id, kind, debit.executedAt) != today {
-			sum += debit.amount
+	if !slices.Contains(debitLimits, kind) {
+		return 0
+	}
+	for _, offset := range []block.UTCOffset{counter.Period.Offset, m.getShard(id).rules.GetOffset()} {
+		current, lateSum := getPeriodUnder(offset, kind, now), uint64(0)
+		for _, debit := range m.debitHistories[id].debits {
+			if getPeriodUnder(offset, kind, debit.orderedAt) == current && getPeriodUnder(offset, kind, debit.executedAt) != current {
+				lateSum += debit.amount
+			}
 		}
+		sum = max(sum, lateSum)
 	}
 	return min(sum, counter.Sum)
 }

@@ -62,7 +62,7 @@ func TestLateDebitsHaveOneEncoding(t *testing.T) {
 	body := newSampleBody()
 	body.Format = Format4
 	prefix := body.Encode()
-	body.LateDebits = LateDebits{3: 20, 300: MaxAmount}
+	body.LateDebits[DailyDebitLimit] = LateDebits{3: 20, 300: MaxAmount}
 	encoded := body.Encode()
 	if decoded, err := DecodeBody(encoded); err != nil || !reflect.DeepEqual(decoded, body) {
 		t.Errorf("DecodeBody returned %+v, %v", decoded, err)
@@ -85,15 +85,15 @@ func TestUnknownSectionsAreRefused(t *testing.T) {
 	body := newSampleBody()
 	body.Format = Format5
 	prefix := body.Encode()
-	body.LateDebits = LateDebits{3: 20}
-	encoded := append(bytes.Clone(prefix), 1, 1, 3, 20)
+	body.LateDebits = LateDebitsByKind{{3: 20}, {4: 30}}
+	encoded := append(bytes.Clone(prefix), 1, 1, 3, 20, 3, 1, 4, 30)
 	if decoded, err := DecodeBody(encoded); err != nil || !reflect.DeepEqual(decoded, body) || !bytes.Equal(body.Encode(), encoded) {
 		t.Errorf("DecodeBody returned %+v, %v", decoded, err)
 	}
 	if size := body.VisitEncodings(func(int, []byte) {}); size != len(encoded) {
 		t.Errorf("VisitEncodings returned %d, expected %d", size, len(encoded))
 	}
-	for _, suffix := range [][]byte{{0}, {1}, {1, 0}, {2}, {1, 1, 3, 20, 1, 1, 4, 20}} {
+	for _, suffix := range [][]byte{{0}, {1}, {1, 0}, {2}, {3}, {3, 0}, {4, 1, 3, 20}, {1, 1, 3, 20, 1, 1, 4, 20}, {3, 1, 3, 20, 1, 1, 4, 20}} {
 		if _, err := DecodeBody(append(bytes.Clone(prefix), suffix...)); err == nil {
 			t.Errorf("DecodeBody accepted the sections %v", suffix)
 		}

@@ -21,8 +21,8 @@ type Body struct {
 	Operations []Operation
 	// Segments are in inbox order, so their heights ascend and their positions do not descend.
 	Segments []ConsumedSegment
-	// LateDebits has the sums for the day of Timestamp from which daily limits start in this block. It needs Format4.
-	LateDebits LateDebits
+	// LateDebits has the sums from which debit counters start in this block. The daily ones need Format4, and the monthly ones Format5.
+	LateDebits LateDebitsByKind
 	// Rules, if not nil, replace those of the state before anything else runs. They weigh 1, and need Format5.
 	Rules *LimitRules
 }
@@ -93,22 +93,26 @@ func (b *Body) Encode() []byte {
 }
 
 // From Format5 on, a body ends with its sections that are not empty, each after its tag. The tags ascend. A body of Format4 may
-// end with late debits, without a tag.
+// end with daily late debits, without a tag.
 const (
-	lateDebitsTag = 1
+	dailyLateDebitsTag = 1
 	// limitRulesTag is that of the header's section too.
-	limitRulesTag = 2
+	limitRulesTag        = 2
+	monthlyLateDebitsTag = 3
 )
 
 func (b *Body) appendSections(buffer []byte) []byte {
-	if len(b.LateDebits) > 0 {
+	if daily := b.LateDebits[DailyDebitLimit]; len(daily) > 0 {
 		if b.Format >= Format5 {
-			buffer = append(buffer, lateDebitsTag)
+			buffer = append(buffer, dailyLateDebitsTag)
 		}
-		buffer = b.LateDebits.appendEncoding(buffer)
+		buffer = daily.appendEncoding(buffer)
 	}
 	if b.Rules != nil {
 		buffer = codec.AppendString(append(buffer, limitRulesTag), b.Rules.GetEncoding())
+	}
+	if monthly := b.LateDebits[MonthlyDebitLimit]; len(monthly) > 0 {
+		buffer = monthly.appendEncoding(append(buffer, monthlyLateDebitsTag))
 	}
 	return buffer
 }
@@ -116,15 +120,17 @@ func (b *Body) appendSections(buffer []byte) []byte {
 // readSections is the inverse of appendSections, for a body of size bytes.
 func (b *Body) readSections(reader *codec.Reader, size int) {
 	if b.Format == Format4 && reader.Offset() < size {
-		b.LateDebits = readLateDebits(reader)
+		b.LateDebits[DailyDebitLimit] = readLateDebits(reader)
 	}
 	for previous := uint8(0); b.Format >= Format5 && reader.Offset() < size; {
 		tag := reader.ReadUint8()
 		switch {
 		case tag <= previous:
 			reader.Failf("section tag %d follows tag %d", tag, previous)
-		case tag == lateDebitsTag:
-			b.LateDebits = readLateDebits(reader)
+		case tag == monthlyLateDebitsTag:
+			b.LateDebits[MonthlyDebitLimit] = readLateDebits(reader)
+		case tag == dailyLateDebitsTag:
+			b.LateDebits[DailyDebitLimit] = readLateDebits(reader)
 		case tag == limitRulesTag:
 			if b.Rules = ReadLimitRules(reader); b.Rules == nil {
 				reader.Failf("the limit rules are empty")

@@ -72,5 +72,21 @@ func (p Period) GetEnd() Timestamp {
 	return Timestamp(((int64(p.LastDay)+1)*minutesPerDay - int64(p.Offset)) * microsecondsPerMinute)
 }
 
-// StartsAfter reports whether the period, which must be a day, is later than that of the time at.
-func (p Period) StartsAfter(at Timestamp) bool { return p.Offset.GetDay(at).LastDay < p.LastDay }
+// Cycle divides time into the days or the months of one offset.
+type Cycle struct {
+	IsMonthly bool
+	Offset    UTCOffset
+}
+
+// GetPeriodStart returns the first time of the day or the month that contains now.
+func (c Cycle) GetPeriodStart(now Timestamp) Timestamp {
+	day := c.Offset.GetDay(now)
+	firstDay := day.LastDay
+	if c.IsMonthly {
+		firstDay -= uint32(day.GetLastDate().Day() - 1)
+	}
+	if firstDay == 0 {
+		return 0
+	}
+	return Period{LastDay: firstDay - 1, Offset: c.Offset}.GetEnd()
+}

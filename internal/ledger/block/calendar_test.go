@@ -26,6 +26,10 @@ func TestPeriodsEndAtLocalMidnight(t *testing.T) {
 				if offset.GetDay(now).GetEnd() != dayEnd || offset.GetMonth(now).GetEnd() != monthEnd {
 					t.Fatalf("%s is in the day %+v and the month %+v of the offset %s", now.Time(), offset.GetDay(now), offset.GetMonth(now), offset)
 				}
+				dayStart, monthStart := Cycle{Offset: offset}.GetPeriodStart(now), Cycle{IsMonthly: true, Offset: offset}.GetPeriodStart(now)
+				if dayStart != NewTimestamp(day) || monthStart != NewTimestamp(day.AddDate(0, 0, 1-day.Day())) {
+					t.Fatalf("under the offset %s, the day of %s starts at %s and its month at %s", offset, now.Time(), dayStart.Time(), monthStart.Time())
+				}
 			}
 		}
 	}

@@ -7,9 +7,23 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
 
-// LateDebits has, for some payers, the sum of the debits that were ordered on one UTC day and executed on an earlier one.
+// LateDebits has, for some payers, the sum of the debits that were ordered in one day or month and executed in an earlier one.
 // Each sum is from 1 to MaxAmount.
 type LateDebits map[AccountID]uint64
+
+// LateDebitsByKind has an element for DailyDebitLimit and one for MonthlyDebitLimit.
+type LateDebitsByKind [DebitLimitKindCount]LateDebits
+
+// SetSum sets the sum of payer for the limit of kind, unless sum is 0.
+func (l *LateDebitsByKind) SetSum(kind LimitKind, payer AccountID, sum uint64) {
+	if sum == 0 {
+		return
+	}
+	if l[kind] == nil {
+		l[kind] = make(LateDebits)
+	}
+	l[kind][payer] = sum
+}
 
 // appendEncoding requires that l is not empty.
 func (l LateDebits) appendEncoding(buffer []byte) []byte {

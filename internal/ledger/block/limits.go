@@ -18,6 +18,8 @@ const (
 	MaxBalanceLimit
 	// LimitKindCount is the number of values.
 	LimitKindCount
+	// DebitLimitKindCount is the number of the first values, which bound debits.
+	DebitLimitKindCount = MonthlyDebitLimit + 1
 )
 
 var (

@@ -29,8 +29,8 @@ type Builder struct {
 	adoptedRules *block.LimitRules
 	// paymentCounts has the open block's number of payments to each shard.
 	paymentCounts []int
-	// lateDebits is the argument of SetLateDebits. The state has the part that the open block uses.
-	lateDebits block.LateDebits
+	// lateDebits has what LoadLateDebits has loaded for the open block. The state has the part that the block uses.
+	lateDebits block.LateDebitsByKind
 }
 
 // NewBuilder takes ownership of state, which is the state after the block tipNumber with hash
@@ -82,7 +82,7 @@ func (b *Builder) OpenBlock(now block.Timestamp) {
 	b.requireOpen(false)
 	b.isOpen = true
 	b.state.timestamp, b.state.generation = max(now, b.state.timestamp), b.epoch.Generation()
-	b.state.settings, b.state.lateDebits, b.lateDebits = b.settings, nil, nil
+	b.state.settings, b.state.lateDebits, b.lateDebits = b.settings, block.LateDebitsByKind{}, block.LateDebitsByKind{}
 	if b.settings.Format >= block.Format5 && !b.HasRules(b.settings.Rules) {
 		b.adoptedRules = b.settings.Rules
 		b.state.adoptRules(b.adoptedRules)

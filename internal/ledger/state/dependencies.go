@@ -37,7 +37,7 @@ func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) boo
 	for index := range group {
 		payer := b.getPayer(&group[index])
 		limits := b.getLimits(group[index].From, &payer)
-		for kind, counter := range payer.Counters[:block.MonthlyDebitLimit+1] {
+		for kind, counter := range payer.Counters[:block.DebitLimitKindCount] {
 			// After a change of the offset, a counter may end in the middle of a day.
 			if limits[kind] != 0 && (now >= b.state.getCalendar().day.GetEnd() || !counter.hasEnded(opened) && counter.hasEnded(now)) {
 				return true
@@ -62,7 +62,7 @@ func (b *Builder) dependsOnCounters(group []block.Operation, index int) bool {
 			}
 		}
 	}
-	return sum > payer.getRoom(block.DailyDebitLimit, &limits, b.state.timestamp, b.lateDebits[id])
+	return sum > payer.getRoom(block.DailyDebitLimit, &limits, b.state.timestamp, getLateSums(&b.lateDebits, id))
 }
 
 func (b *Builder) getLimits(id block.AccountID, account *Account) block.Limits {

@@ -13,14 +13,14 @@ func (a *Account) getIncomingRoom(limits *block.Limits, now block.Timestamp) uin
 		room = limit.GetAmount() + a.Overdrawn
 		room -= min(a.Balance, room)
 	}
-	return min(room, a.getRoom(block.DailyCreditLimit, limits, now, 0))
+	return min(room, a.getRoom(block.DailyCreditLimit, limits, now, lateSums{}))
 }
 
 // keepCredit adds and counts the part of amount that limits allow, and returns the rest.
 func (a *Account) keepCredit(limits *block.Limits, periods *calendar, amount uint64) (excess uint64) {
 	kept := min(amount, a.getIncomingRoom(limits, periods.now))
 	a.AddCredit(kept)
-	a.countAmount(block.DailyCreditLimit, limits, periods, 0, kept)
+	a.countAmount(block.DailyCreditLimit, limits, periods, lateSums{}, kept)
 	return amount - kept
 }
 

@@ -2,69 +2,96 @@ package state
 
 import "github.com/pollard-pay/pollard/internal/ledger/block"
 
-// A daily limit counts a debit on the day of its execution, and a statement shows it on the day of its ordering. From
-// Format4 on, an account's sum for a day therefore starts from its late debits. No state has the times of ordering, so
-// the leader supplies those sums in the body. See journal/daily-limit-across-midnight.md.
+// A limit counts a debit in the day or month of its execution, and a statement shows it in that of its ordering. From
+// Format4 on, an account's sum for a period therefore starts from its late debits. No state has the times of ordering, so
+// the leader supplies those sums in the body. See journal/daily-limit-across-midnight.md and journal/monthly-limit-across-months.md.
 
-// OrderedDay describes the blocks that a shard has had ordered on one day.
-type OrderedDay struct {
-	Day block.Period
-	// LateDebits also has payers without a daily limit.
+// OrderedPeriod describes the blocks that a shard has had ordered in the period of Cycle that begins at Start.
+type OrderedPeriod struct {
+	Cycle block.Cycle
+	Start block.Timestamp
+	// LateDebits also has payers without a limit.
 	LateDebits block.LateDebits
 }
 
-// AddBlock records the shard's next ordered block. The first one of a later day replaces all of d.
-func (d *OrderedDay) AddBlock(orderingTime block.Timestamp, body *block.Body) {
-	if orderingTime >= d.Day.GetEnd() {
-		*d = OrderedDay{Day: d.Day.Offset.GetDay(orderingTime)}
+// NewOrderedPeriod returns the period that contains orderingTime, without any block.
+func NewOrderedPeriod(cycle block.Cycle, orderingTime block.Timestamp) OrderedPeriod {
+	return OrderedPeriod{Cycle: cycle, Start: cycle.GetPeriodStart(orderingTime)}
+}
+
+// AddBlock records the shard's next ordered block. The first one of a later period replaces all of p.
+func (p *OrderedPeriod) AddBlock(orderingTime block.Timestamp, body *block.Body) {
+	if next := NewOrderedPeriod(p.Cycle, orderingTime); next.Start > p.Start {
+		*p = next
 	}
-	if !d.Day.StartsAfter(body.Timestamp) {
+	if body.Timestamp >= p.Start {
 		return
 	}
 	for index := range body.Operations {
 		if operation := &body.Operations[index]; operation.Result == block.ResultOK && isSubjectToLimits(operation) {
-			d.AddLateDebit(operation.From, operation.Amount)
+			p.AddLateDebit(operation.From, operation.Amount)
 		}
 	}
 }
 
 // AddLateDebit adds amount to the sum of payer, up to block.MaxAmount.
-func (d *OrderedDay) AddLateDebit(payer block.AccountID, amount uint64) {
-	if d.LateDebits == nil {
-		d.LateDebits = make(block.LateDebits)
+func (p *OrderedPeriod) AddLateDebit(payer block.AccountID, amount uint64) {
+	if p.LateDebits == nil {
+		p.LateDebits = make(block.LateDebits)
 	}
-	d.LateDebits[payer] = min(d.LateDebits[payer]+amount, block.MaxAmount)
+	p.LateDebits[payer] = min(p.LateDebits[payer]+amount, block.MaxAmount)
 }
 
-// NeedsLateDebits reports whether a member of group must not run before the open block has had SetLateDebits.
-func (b *Builder) NeedsLateDebits(group []block.Operation) bool {
+// LateDebitSource supplies late debits to a Builder.
+type LateDebitSource interface {
+	// FindLateDebits returns those of the period of cycle that contains now. Once known, they do not change.
+	FindLateDebits(cycle block.Cycle, now block.Timestamp) (debits block.LateDebits, isKnown bool)
+}
+
+// LoadLateDebits takes from source the sums that group needs in the open block. If it returns false, group must not run yet.
+func (b *Builder) LoadLateDebits(group []block.Operation, source LateDebitSource) bool {
+	isComplete := true
 	for index := range group {
-		if b.needsLateDebits(&group[index]) {
-			return true
-		}
+		operation := &group[index]
+		b.visitEndedCounters(operation, func(kind block.LimitKind, ended block.Period) {
+			// The offsets differ after a change. A debit may be late under either, and each sum covers the payer's last debits.
+			var sum uint64
+			for _, offset := range [...]block.UTCOffset{ended.Offset, b.state.GetUTCOffset()} {
+				debits, isKnown := source.FindLateDebits(block.Cycle{IsMonthly: kind.IsMonthly(), Offset: offset}, b.state.timestamp)
+				sum, isComplete = max(sum, debits[operation.From]), isComplete && isKnown
+			}
+			b.lateDebits.SetSum(kind, operation.From, sum)
+		})
 	}
-	return false
+	return isComplete
 }
 
-// needsLateDebits reports whether operation would start a day's sum, for a payer that has the sum of an earlier day.
-func (b *Builder) needsLateDebits(operation *block.Operation) bool {
+// visitEndedCounters calls visit for each debit counter that operation would restart, and that has the sum of an earlier period.
+func (b *Builder) visitEndedCounters(operation *block.Operation, visit func(kind block.LimitKind, ended block.Period)) {
 	if b.state.settings.Format < block.Format4 || b.state.hasOnlyShortAccounts() || !isSubjectToLimits(operation) {
-		return false
+		return
 	}
 	payer := b.getPayer(operation)
-	counter := &payer.Counters[block.DailyDebitLimit]
-	return counter.Sum > 0 && counter.hasEnded(b.state.timestamp) && b.getLimits(operation.From, &payer)[block.DailyDebitLimit] != 0
+	for kind := range block.DebitLimitKindCount {
+		if counter := &payer.Counters[kind]; counter.Sum > 0 && counter.hasEnded(b.state.timestamp) && b.getLimits(operation.From, &payer)[kind] != 0 {
+			visit(kind, counter.Period)
+		}
+	}
 }
 
-// SetLateDebits supplies all late debits of the open block's day. They must not change until that block ends.
-func (b *Builder) SetLateDebits(debits block.LateDebits) { b.lateDebits = debits }
-
-// copyLateDebits adds to the open block the sum that operation needs, if any.
+// copyLateDebits adds to the open block the sums that operation needs, if any.
 func (b *Builder) copyLateDebits(operation *block.Operation) {
-	if sum := b.lateDebits[operation.From]; sum > 0 && b.needsLateDebits(operation) {
-		if b.state.lateDebits == nil {
-			b.state.lateDebits = make(block.LateDebits)
-		}
-		b.state.lateDebits[operation.From] = sum
+	if b.lateDebits[block.DailyDebitLimit] == nil && b.lateDebits[block.MonthlyDebitLimit] == nil {
+		return
 	}
+	b.visitEndedCounters(operation, func(kind block.LimitKind, _ block.Period) {
+		b.state.lateDebits.SetSum(kind, operation.From, b.lateDebits[kind][operation.From])
+	})
+}
+
+// lateSums has one account's sums in a block.LateDebitsByKind. Those of the credit limits are 0.
+type lateSums [block.MaxBalanceLimit]uint64
+
+func getLateSums(debits *block.LateDebitsByKind, payer block.AccountID) lateSums {
+	return lateSums{debits[block.DailyDebitLimit][payer], debits[block.MonthlyDebitLimit][payer]}
 }

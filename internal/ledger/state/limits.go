@@ -34,7 +34,7 @@ func (a *Account) DescribeCounter(kind block.LimitKind) (sum uint64, period stri
 
 // CounterSerials has an element for the daily and for the monthly debit counter. A serial number names one sum from its start
 // to its restart, and is never used again on the shard. It is 0 until a hold counts against that sum.
-type CounterSerials [block.MonthlyDebitLimit + 1]uint64
+type CounterSerials [block.DebitLimitKindCount]uint64
 
 // calendar has the periods that contain one ledger time.
 type calendar struct {
@@ -93,28 +93,26 @@ func (a *Account) findLimits(asset block.AssetID, rules *block.LimitRules, merge
 // getSum returns what counts against the limit of kind at the ledger time now. lateDebits is the account's sum in
 // block.LateDebits. Those are its last debits, so any excess over the ended sum is from before the limit was set.
 func (a *Account) getSum(kind block.LimitKind, now block.Timestamp, lateDebits uint64) uint64 {
-	switch counter := &a.Counters[kind]; {
-	case !counter.hasEnded(now):
-		return counter.Sum
-	case kind == block.DailyDebitLimit:
+	counter := &a.Counters[kind]
+	if counter.hasEnded(now) {
 		return min(lateDebits, counter.Sum)
 	}
-	return 0
+	return counter.Sum
 }
 
 // getRoom returns the most that the daily counter of kind and the monthly one after it can take.
-func (a *Account) getRoom(daily block.LimitKind, limits *block.Limits, now block.Timestamp, lateDebits uint64) uint64 {
+func (a *Account) getRoom(daily block.LimitKind, limits *block.Limits, now block.Timestamp, late lateSums) uint64 {
 	room := uint64(math.MaxUint64)
 	for kind := daily; kind <= daily+1; kind++ {
 		if limit := limits[kind]; limit != 0 {
-			room = min(room, limit.GetAmount()-min(a.getSum(kind, now, lateDebits), limit.GetAmount()))
+			room = min(room, limit.GetAmount()-min(a.getSum(kind, now, late[kind]), limit.GetAmount()))
 		}
 	}
 	return room
 }
 
 // countAmount adds amount, which is within getRoom, to the same counters if their limits apply.
-func (a *Account) countAmount(daily block.LimitKind, limits *block.Limits, periods *calendar, lateDebits, amount uint64) {
+func (a *Account) countAmount(daily block.LimitKind, limits *block.Limits, periods *calendar, late lateSums, amount uint64) {
 	for offset, period := range [...]*block.Period{&periods.day, &periods.month} {
 		kind := daily + block.LimitKind(offset)
 		if limits[kind] == 0 || amount == 0 {
@@ -122,7 +120,7 @@ func (a *Account) countAmount(daily block.LimitKind, limits *block.Limits, perio
 		}
 		counter := &a.Counters[kind]
 		if counter.hasEnded(periods.now) {
-			sum := a.getSum(kind, periods.now, lateDebits)
+			sum := a.getSum(kind, periods.now, late[kind])
 			a.clearCounter(kind)
 			counter.Sum = sum
 		}
@@ -146,11 +144,11 @@ func (s *State) countDebit(payer *accountUpdate, id block.AccountID, amount uint
 	if !limits.HasDebitLimit() {
 		return block.ResultOK
 	}
-	lateDebits := s.lateDebits[id]
-	if amount > payer.getRoom(block.DailyDebitLimit, limits, s.timestamp, lateDebits) {
+	late := getLateSums(&s.lateDebits, id)
+	if amount > payer.getRoom(block.DailyDebitLimit, limits, s.timestamp, late) {
 		return block.ResultExceedsDebitLimit
 	}
-	payer.countAmount(block.DailyDebitLimit, limits, s.getCalendar(), lateDebits, amount)
+	payer.countAmount(block.DailyDebitLimit, limits, s.getCalendar(), late, amount)
 	return block.ResultOK
 }
 

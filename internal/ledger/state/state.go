@@ -36,7 +36,7 @@ type State struct {
 	// generation, settings and lateDebits are those of the block that is being executed.
 	generation block.Generation
 	settings   Settings
-	lateDebits block.LateDebits
+	lateDebits block.LateDebitsByKind
 	// calendar is the cache of getCalendar.
 	calendar calendar
 	// While isLinking is set, each change appends its inverse to undoSteps; see link.go.

@@ -51,7 +51,7 @@ type backlog struct {
 
 	pending    pendingIndex
 	refunds    refundIndex
-	lateDebits lateDebitIndex
+	lateDebits lateDebitIndexes
 }
 
 func newBacklog(env *environment, builder *state.Builder, tipNumber block.Number, adopted []*state.SealedBlock) *backlog {

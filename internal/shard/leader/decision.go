@@ -13,7 +13,7 @@ const (
 	needsRead
 	needsConfirmation
 	needsBudget
-	// needsNextBlock means that the open block's timestamp is too old for the operation, or its day's late debits are not known.
+	// needsNextBlock means that the open block's timestamp is too old for the operation, or its late debits are not known.
 	needsNextBlock
 	// needsOrdering means that the operation would be rejected only because of blocks that are not ordered yet.
 	needsOrdering

@@ -27,20 +27,22 @@ type fixture struct {
 	*Leader
 	t testing.TB
 
-	lastID              uint64
-	answers             map[*Forward][]receipt.Receipt
-	refusalCounts       [CauseCount]int
-	reads               []*Read
-	orderedDayReadCount int
-	resendRequestCount  int
-	confirmations       []Confirmation
-	timers              []time.Time
-	sealed              []*state.SealedBlock
-	runs                []*Run
-	copies              []Copy
+	lastID             uint64
+	answers            map[*Forward][]receipt.Receipt
+	refusalCounts      [CauseCount]int
+	reads              []*Read
+	orderedPeriodReads []*OrderedPeriodRead
+	resendRequestCount int
+	confirmations      []Confirmation
+	timers             []time.Time
+	sealed             []*state.SealedBlock
+	runs               []*Run
+	copies             []Copy
 	// committed has the number of each committed key, and isRandom makes every key a candidate, as random IDs are.
 	committed map[block.Key]block.Number
 	isRandom  bool
+	// orderingTimes has one element for each block that the fixture has committed.
+	orderingTimes []block.Timestamp
 	// ordered is the store's state. While isStoreBehind is set, the leader cannot read it.
 	ordered       *state.State
 	isStoreBehind bool
@@ -130,9 +132,7 @@ func (f *fixture) step(call func()) {
 	}
 	f.reads, f.confirmations = append(f.reads, ready.Reads...), append(f.confirmations, ready.Confirmations...)
 	f.timers, f.runs = append(f.timers, ready.Timers...), append(f.runs, ready.Runs...)
-	if ready.OrderedDayRead != nil {
-		f.orderedDayReadCount++
-	}
+	f.orderedPeriodReads = append(f.orderedPeriodReads, ready.OrderedPeriodReads...)
 	f.copies = append(f.copies, ready.Copies...)
 	for _, closed := range ready.ToHash {
 		f.sealed = append(f.sealed, closed.Hash())
@@ -195,7 +195,7 @@ func (f *fixture) commitBlocksAt(orderingTime block.Timestamp) {
 
 func (f *fixture) commitOldestBlock(orderingTime block.Timestamp) {
 	committed := f.Commit(&block.Entry{Header: f.backlog.blocks[0].Header, Timestamp: orderingTime})
-	f.env.getStatus().Number = committed.Number
+	f.env.getStatus().Number, f.orderingTimes = committed.Number, append(f.orderingTimes, orderingTime)
 	f.env.View.Height++
 	f.env.Inbox = f.env.Inbox[len(committed.Body.Segments):]
 	if err := f.ordered.ApplyBody(committed.Body, nil); err != nil {

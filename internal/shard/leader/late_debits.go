@@ -5,60 +5,77 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-// lateDebitIndex supplies the debits that were ordered on the open block's day and executed on an earlier one. It sees the
-// blocks that the store commits during the epoch, and reads the earlier ones once an operation needs them. After a change of the
-// UTC offset it starts again.
+// lateDebitIndex has the debits that were ordered in the current period of one cycle and executed in an earlier one. It sees the
+// blocks that the store commits after startTip, and reads the earlier ones once an operation needs them.
 type lateDebitIndex struct {
-	// ordered is the day of tip, the store's. On the day of startTip, it lacks the blocks up to that one until isRead is set.
-	ordered           state.OrderedDay
-	tip, startTip     block.Entry
+	// ordered is the period of the store's tip. In the period of startTip, it lacks the blocks up to that one until isRead is set.
+	ordered           state.OrderedPeriod
+	startTip          block.Entry
 	isRead, isReading bool
 }
 
-// OrderedDayRead has the arguments of store.Store.ReadOrderedDay.
-type OrderedDayRead struct {
-	Last   block.Entry
-	Offset block.UTCOffset
+// lateDebitIndexes has an index for the days and one for the months of the offset at the epoch's start, and for each other
+// cycle that an operation has needed since.
+type lateDebitIndexes struct {
+	// tip is the store's.
+	tip     block.Entry
+	byCycle map[block.Cycle]*lateDebitIndex
 }
 
-func newLateDebitIndex(tip *block.Entry, offset block.UTCOffset) lateDebitIndex {
-	return lateDebitIndex{ordered: state.OrderedDay{Day: offset.GetDay(tip.Timestamp)}, tip: *tip, startTip: *tip, isRead: tip.Header.Number == 0}
+// OrderedPeriodRead has the arguments of store.Store.ReadOrderedPeriod.
+type OrderedPeriodRead struct {
+	Last  block.Entry
+	Cycle block.Cycle
 }
 
-func (x *lateDebitIndex) addBlock(entry *block.Entry, body *block.Body) {
+func newLateDebitIndexes(tip *block.Entry, offset block.UTCOffset) lateDebitIndexes {
+	indexes := lateDebitIndexes{tip: *tip, byCycle: map[block.Cycle]*lateDebitIndex{}}
+	indexes.ensureIndex(block.Cycle{Offset: offset})
+	indexes.ensureIndex(block.Cycle{IsMonthly: true, Offset: offset})
+	return indexes
+}
+
+func (x *lateDebitIndexes) ensureIndex(cycle block.Cycle) *lateDebitIndex {
+	index := x.byCycle[cycle]
+	if index == nil {
+		index = &lateDebitIndex{ordered: state.NewOrderedPeriod(cycle, x.tip.Timestamp), startTip: x.tip, isRead: x.tip.Header.Number == 0}
+		x.byCycle[cycle] = index
+	}
+	return index
+}
+
+func (x *lateDebitIndexes) addBlock(entry *block.Entry, body *block.Body) {
 	x.tip = *entry
-	x.ordered.AddBlock(entry.Timestamp, body)
+	for _, index := range x.byCycle {
+		index.ordered.AddBlock(entry.Timestamp, body)
+	}
 }
 
-// completeRead takes the result of Ready.OrderedDayRead. After an error, the next operation that needs it repeats the read.
-func (x *lateDebitIndex) completeRead(stored state.OrderedDay, err error) {
-	if x.isReading, x.isRead = false, err == nil; x.isRead && stored.Day == x.ordered.Day {
+// completeRead takes the result of an element of Ready.OrderedPeriodReads. After an error, the next operation that needs it repeats the read.
+func (x *lateDebitIndexes) completeRead(cycle block.Cycle, stored state.OrderedPeriod, err error) {
+	index := x.byCycle[cycle]
+	index.isReading, index.isRead = false, err == nil
+	if index.isRead && stored.Start == index.ordered.Start {
 		for payer, sum := range stored.LateDebits {
-			x.ordered.AddLateDebit(payer, sum)
+			index.ordered.AddLateDebit(payer, sum)
 		}
 	}
 }
 
-// supplyLateDebits gives the open block its day's late debits. It returns false if they are not known yet.
-func (b *backlog) supplyLateDebits() bool {
-	x, offset := &b.lateDebits, b.builder.State().GetUTCOffset()
-	if x.ordered.Day.Offset != offset {
-		if x.isReading {
-			return false
+// FindLateDebits implements state.LateDebitSource. It starts the read that the answer needs, if any.
+func (b *backlog) FindLateDebits(cycle block.Cycle, now block.Timestamp) (debits block.LateDebits, isKnown bool) {
+	index, start := b.lateDebits.ensureIndex(cycle), cycle.GetPeriodStart(now)
+	switch {
+	case index.ordered.Start > start, len(b.blocks) > 0 && b.blocks[0].body.Timestamp < start:
+		return nil, false
+	case index.ordered.Start < start:
+		return nil, true
+	case !index.isRead && index.startTip.Timestamp >= start:
+		if !index.isReading {
+			index.isReading = true
+			b.env.ready.OrderedPeriodReads = append(b.env.ready.OrderedPeriodReads, &OrderedPeriodRead{Last: index.startTip, Cycle: cycle})
 		}
-		*x = newLateDebitIndex(&x.tip, offset)
+		return nil, false
 	}
-	switch day := offset.GetDay(b.builder.Timestamp()); {
-	case x.ordered.Day.LastDay > day.LastDay, len(b.blocks) > 0 && day.StartsAfter(b.blocks[0].body.Timestamp):
-		return false
-	case x.ordered.Day != day:
-		return true
-	case !x.isRead && offset.GetDay(x.startTip.Timestamp) == day:
-		if !x.isReading {
-			x.isReading, b.env.ready.OrderedDayRead = true, &OrderedDayRead{Last: x.startTip, Offset: offset}
-		}
-		return false
-	}
-	b.builder.SetLateDebits(x.ordered.LateDebits)
-	return true
+	return index.ordered.LateDebits, true
 }

@@ -2,12 +2,14 @@ package leader
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
@@ -25,8 +27,8 @@ func (f *fixture) submitDebit(amount uint64) []receipt.Receipt {
 	return f.submit("", f.newOperation(block.KindTransfer, amount, block.Details{}))
 }
 
-// requireDailyRemainder requires that account 2 may pay exactly amount more, and that a prover accepts every block.
-func (f *fixture) requireDailyRemainder(amount uint64) {
+// requireRemainder requires that account 2 may pay exactly amount more, and that a prover accepts every block.
+func (f *fixture) requireRemainder(amount uint64) {
 	f.t.Helper()
 	f.requireResult(f.submitDebit(amount+1), block.ResultExceedsDebitLimit)
 	f.advance(BlockInterval)
@@ -74,10 +76,10 @@ func TestDailyLimitCountsADebitWhoseOrderingStallsPastMidnight(t *testing.T) {
 			test.submitLate(f)
 			f.advance(stallDuration)
 			f.commitBlocks()
-			f.requireDailyRemainder(test.expectedRemainder)
+			f.requireRemainder(test.expectedRemainder)
 			f.commitBlocks()
 			f.env.LedgerTime += block.Timestamp((24 * time.Hour).Microseconds())
-			f.requireDailyRemainder(100)
+			f.requireRemainder(100)
 		})
 	}
 }
@@ -115,7 +117,7 @@ func TestFirstDebitOfADayWaitsIfTheChainHasReachedTheNextDay(t *testing.T) {
 	f.requireStatus(answers, receipt.StatusUnknown)
 	f.advance(3 * BlockInterval)
 	f.requireResult(answers, block.ResultOK)
-	f.requireDailyRemainder(0)
+	f.requireRemainder(0)
 }
 
 func TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted(t *testing.T) {
@@ -133,14 +135,149 @@ func TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted(t *testing.T) {
 
 	answers := f.submitDebit(51)
 	f.advance(2 * BlockInterval)
-	f.step(func() { f.HandleOrderedDay(state.OrderedDay{}, errors.New("the location is down")) })
+	f.step(func() {
+		f.HandleOrderedPeriod(f.orderedPeriodReads[0], state.OrderedPeriod{}, errors.New("the location is down"))
+	})
 	f.advance(2 * BlockInterval)
 	f.requireStatus(answers, receipt.StatusUnknown)
 	f.step(func() {
-		f.HandleOrderedDay(state.OrderedDay{Day: block.Period{LastDay: 1}, LateDebits: block.LateDebits{2: 30}}, nil)
+		stored := state.NewOrderedPeriod(block.Cycle{}, f.env.LedgerTime)
+		stored.AddLateDebit(2, 30)
+		f.HandleOrderedPeriod(f.orderedPeriodReads[1], stored, nil)
 	})
 	f.requireResult(answers, block.ResultExceedsDebitLimit)
-	if f.requireDailyRemainder(50); f.orderedDayReadCount != 2 {
-		t.Errorf("the leader started %d reads, expected 2", f.orderedDayReadCount)
+	if f.requireRemainder(50); len(f.orderedPeriodReads) != 2 {
+		t.Errorf("the leader started %d reads, expected 2", len(f.orderedPeriodReads))
+	}
+}
+
+// completeOrderedPeriodReads answers the pending reads as the store would. The fixture must have no adopted block.
+func (f *fixture) completeOrderedPeriodReads() {
+	requests := f.orderedPeriodReads
+	f.orderedPeriodReads = nil
+	for _, request := range requests {
+		stored := state.NewOrderedPeriod(request.Cycle, 0)
+		for index := range request.Last.Header.Number {
+			stored.AddBlock(f.orderingTimes[index], f.sealed[index].Body)
+		}
+		f.step(func() { f.HandleOrderedPeriod(request, stored, nil) })
+	}
+}
+
+func (f *fixture) orderOffset(offset block.UTCOffset) {
+	f.orderRules(chain.GetLimitRules(f.env.View.Config).WithOffset(offset))
+	f.advance(2 * BlockInterval)
+	f.orderBacklog()
+}
+
+// newMonthEndFixture returns a leader whose accounts have a limit of 100 of each of kinds, stallDuration before a month ends under offset.
+// Account 2 has paid 5.
+func newMonthEndFixture(t *testing.T, offset block.UTCOffset, kinds ...block.LimitKind) *fixture {
+	f := newFixture(t)
+	f.env.LedgerTime = block.NewTimestamp(time.Date(2030, time.March, 1, 0, 0, 0, 0, offset.GetLocation()).Add(-stallDuration))
+	var profile block.Profile
+	for _, kind := range kinds {
+		profile.Limits[kind] = block.NewLimit(100)
+	}
+	rules, err := chain.GetLimitRules(f.env.View.Config).WithProfile(profile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.orderRules(rules.WithOffset(offset))
+	f.requireResult(f.submitDebit(5), block.ResultOK)
+	f.orderBacklog()
+	return f
+}
+
+// orderLateDebit executes a debit of amount, and orders it stallDuration later.
+func (f *fixture) orderLateDebit(amount uint64) {
+	f.requireResult(f.submitDebit(amount), block.ResultOK)
+	f.advance(stallDuration)
+	f.commitBlocks()
+}
+
+// orderOtherPayment orders a block without account 2, after duration.
+func (f *fixture) orderOtherPayment(duration time.Duration) {
+	f.env.LedgerTime += block.Timestamp(duration.Microseconds())
+	f.requireResult(f.submit("", f.newPayments(4, 1)...), block.ResultOK)
+	f.orderBacklog()
+}
+
+// requireRemainderAfterReads is requireRemainder for a leader that may have to read the store.
+func (f *fixture) requireRemainderAfterReads(amount uint64) {
+	f.t.Helper()
+	answers := f.submitDebit(amount + 1)
+	f.completeOrderedPeriodReads()
+	f.advance(BlockInterval)
+	f.requireResult(answers, block.ResultExceedsDebitLimit)
+	f.requireRemainder(amount)
+}
+
+func TestMonthlyLimitCountsADebitWhoseOrderingStallsPastTheMonthsEnd(t *testing.T) {
+	for _, offset := range []block.UTCOffset{0, 8 * 60, -210} {
+		for _, idleDays := range []time.Duration{0, 1, 29} {
+			for _, kinds := range [][]block.LimitKind{{block.MonthlyDebitLimit}, {block.DailyDebitLimit, block.MonthlyDebitLimit}} {
+				t.Run(fmt.Sprint(offset, idleDays.Nanoseconds(), kinds), func(t *testing.T) {
+					f := newMonthEndFixture(t, offset, kinds...)
+					f.orderLateDebit(70)
+					f.orderOtherPayment(idleDays * 24 * time.Hour)
+					f.requireRemainderAfterReads(30)
+					f.commitBlocks()
+					f.env.LedgerTime += block.Timestamp((31 * 24 * time.Hour).Microseconds())
+					f.requireRemainder(100)
+				})
+			}
+		}
+	}
+}
+
+func TestDebitThatIsLateWithinAMonthCountsOnceAgainstIt(t *testing.T) {
+	f := newMonthEndFixture(t, 0, block.MonthlyDebitLimit)
+	f.env.LedgerTime += block.Timestamp((24 * time.Hour).Microseconds())
+	f.orderLateDebit(70)
+	f.requireRemainder(30)
+}
+
+func TestFirstDebitOfAMonthWaitsForTheEarlierMonthsBlocks(t *testing.T) {
+	for orderingDelay, expected := range map[time.Duration]block.Result{-time.Millisecond: block.ResultOK, 0: block.ResultExceedsDebitLimit} {
+		f := newMonthEndFixture(t, 0, block.MonthlyDebitLimit)
+		monthEnd := block.UTCOffset(0).GetMonth(f.env.LedgerTime).GetEnd()
+		f.advance(stallDuration - time.Second)
+		f.requireResult(f.submitDebit(95), block.ResultOK)
+		f.advance(time.Second)
+		answers := f.submitDebit(6)
+		f.requireStatus(answers, receipt.StatusUnknown)
+		f.commitBlocksAt(monthEnd + block.Timestamp(orderingDelay.Microseconds()))
+		f.advance(2 * BlockInterval)
+		f.requireResult(answers, expected)
+	}
+}
+
+// The offset changes after a late debit, so that the debit is executed and ordered in one period of the new offset.
+func TestChangeOfTheOffsetKeepsALateDebit(t *testing.T) {
+	for kind := range block.DebitLimitKindCount {
+		for _, offset := range []block.UTCOffset{8 * 60, -5 * 60} {
+			t.Run(fmt.Sprint(kind, offset), func(t *testing.T) {
+				f := newMonthEndFixture(t, 0, kind)
+				f.orderLateDebit(70)
+				f.orderOffset(offset)
+				f.requireRemainderAfterReads(30)
+			})
+		}
+	}
+}
+
+// The counter keeps the former offset, whose period ends an hour after the one in which the debit is late.
+func TestDebitIsLateUnderANewOffsetThatEndsThePeriodEarlier(t *testing.T) {
+	for kind := range block.DebitLimitKindCount {
+		t.Run(kind.String(), func(t *testing.T) {
+			f := newMonthEndFixture(t, 60, kind)
+			f.orderOffset(0)
+			f.requireResult(f.submitDebit(5), block.ResultOK)
+			f.orderOffset(60)
+			f.orderLateDebit(70)
+			f.orderOtherPayment(time.Hour)
+			f.requireRemainderAfterReads(30)
+		})
 	}
 }

@@ -66,8 +66,8 @@ type Ready struct {
 	Replies []Reply
 	// Reads need the store. Each returns through HandleRead.
 	Reads []*Read
-	// OrderedDayRead, if set, needs the store. It returns through HandleOrderedDay.
-	OrderedDayRead *OrderedDayRead
+	// OrderedPeriodReads need the store. Each returns through HandleOrderedPeriod.
+	OrderedPeriodReads []*OrderedPeriodRead
 	// Confirmations need a height that the ordering majority confirms. Each returns through HandleConfirmation.
 	Confirmations []Confirmation
 	// Timers are times at which to call HandleTimer.
@@ -158,7 +158,7 @@ func New(options Options, builder *state.Builder, tipNumber block.Number, adopte
 
 // Start resumes the adopted blocks above the store's tip. The leader trusts no earlier acknowledgement.
 func (l *Leader) Start(tip *block.Entry) {
-	l.backlog.lateDebits = newLateDebitIndex(tip, l.sealer.builder.State().GetUTCOffset())
+	l.backlog.lateDebits = newLateDebitIndexes(tip, l.sealer.builder.State().GetUTCOffset())
 	for len(l.backlog.blocks) > 0 && l.backlog.blocks[0].Number <= tip.Header.Number {
 		l.backlog.removeOldest()
 	}
@@ -240,9 +240,10 @@ func (l *Leader) HandleRead(read *Read) {
 	l.runOperations()
 }
 
-// HandleOrderedDay takes the result of Ready.OrderedDayRead.
-func (l *Leader) HandleOrderedDay(stored state.OrderedDay, err error) {
-	if l.backlog.lateDebits.completeRead(stored, err); err == nil {
+// HandleOrderedPeriod takes the result of an element of Ready.OrderedPeriodReads.
+func (l *Leader) HandleOrderedPeriod(request *OrderedPeriodRead, stored state.OrderedPeriod, err error) {
+	l.backlog.lateDebits.completeRead(request.Cycle, stored, err)
+	if err == nil {
 		l.executor.retryDeferred()
 		l.runOperations()
 	}

@@ -115,10 +115,8 @@ func TestProfileCountsADebitWhoseOrderingStallsPastLocalMidnight(t *testing.T) {
 	f.commitBlocks()
 	answers := f.submitDebit(31)
 	f.requireStatus(answers, receipt.StatusUnknown) // The leader has followed the days of the former offset, so it reads this one.
-	stored := state.OrderedDay{Day: offset.GetDay(f.env.LedgerTime)}
-	stored.AddBlock(f.env.LedgerTime, f.sealed[len(f.sealed)-1].Body)
-	f.step(func() { f.HandleOrderedDay(stored, nil) })
+	f.completeOrderedPeriodReads()
 	f.advance(BlockInterval)
 	f.requireResult(answers, block.ResultExceedsDebitLimit)
-	f.requireDailyRemainder(30)
+	f.requireRemainder(30)
 }

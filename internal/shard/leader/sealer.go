@@ -57,12 +57,13 @@ type sealer struct {
 // they need. It returns needsExecution then, decided at the backlog's cap, or else what the operations must wait for.
 func (s *sealer) prepareBlock(operations []block.Operation, current *call) progress {
 	for s.ensureCapacity(operations, current.Caller) {
+		hasLateDebits := s.builder.LoadLateDebits(operations, s.backlog) // FindBlockingHold counts them.
 		key, isBlocked := s.builder.FindBlockingHold(operations, s.getExpiryCutoff())
 		switch {
 		case s.env.NodeView != nil && s.openFormat < chain.GetBlockFormat(s.env.NodeView.Config), // View will soon have the activation.
 			s.openFormat < block.Format5 && needsFormat5(operations), // The gateway has seen the activation.
 			!isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime),
-			!isBlocked && s.builder.NeedsLateDebits(operations) && !s.backlog.supplyLateDebits():
+			!isBlocked && !hasLateDebits:
 			return needsNextBlock
 		case !isBlocked:
 			return needsExecution

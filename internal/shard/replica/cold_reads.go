@@ -120,14 +120,16 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 	})
 }
 
-// startOrderedDayRead supplies the late debits of the day on which request.Last was ordered.
-func (t *tenure) startOrderedDayRead(current *term, request *leader.OrderedDayRead) {
-	var stored state.OrderedDay
+// startOrderedPeriodRead supplies the late debits of the period in which request.Last was ordered.
+func (t *tenure) startOrderedPeriodRead(current *term, request *leader.OrderedPeriodRead) {
+	var stored state.OrderedPeriod
 	read := func(source *store.Store) (err error) {
-		stored, err = source.ReadOrderedDay(&request.Last, request.Offset)
+		stored, err = source.ReadOrderedPeriod(&request.Last, request.Cycle)
 		return err
 	}
-	finish := func(err error) { t.step(current, func(l *leader.Leader) { l.HandleOrderedDay(stored, err) }) }
+	finish := func(err error) {
+		t.step(current, func(l *leader.Leader) { l.HandleOrderedPeriod(request, stored, err) })
+	}
 	start := func(class workpool.Class, timeout time.Duration, read func(*store.Store) error, done func(error)) {
 		if t.storage.startRead(class, "", timeout, read, done) == nil {
 			t.env.post(func() { finish(store.ErrUnavailable) })

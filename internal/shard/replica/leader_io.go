@@ -72,8 +72,8 @@ func (t *tenure) startWaits(current *term, ready *leader.Ready) {
 	for _, read := range ready.Reads {
 		t.startInputRead(current, read)
 	}
-	if ready.OrderedDayRead != nil {
-		t.startOrderedDayRead(current, ready.OrderedDayRead)
+	for _, request := range ready.OrderedPeriodReads {
+		t.startOrderedPeriodRead(current, request)
 	}
 	for _, confirmation := range ready.Confirmations {
 		env.Chain.ReadIndex(func(height block.Height, err error) {

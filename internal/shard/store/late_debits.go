@@ -9,16 +9,16 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-// ReadOrderedDay describes the blocks up to the committed block last that were ordered on the same day as last.
-func (s *Store) ReadOrderedDay(last *block.Entry, offset block.UTCOffset) (state.OrderedDay, error) {
-	ordered := state.OrderedDay{Day: offset.GetDay(last.Timestamp)}
-	first, err := s.findFirstBlockOfDay(ordered.Day, last.Header.Number)
+// ReadOrderedPeriod describes the blocks up to the committed block last that were ordered in the same period of cycle as last.
+func (s *Store) ReadOrderedPeriod(last *block.Entry, cycle block.Cycle) (state.OrderedPeriod, error) {
+	ordered := state.NewOrderedPeriod(cycle, last.Timestamp)
+	first, err := s.findFirstBlockSince(ordered.Start, last.Header.Number)
 	if err != nil {
 		return ordered, err
 	}
 	for number := first; number <= last.Header.Number; number++ {
 		entry, encoded, err := s.ReadBlock(number)
-		if err != nil || !ordered.Day.StartsAfter(entry.Header.Timestamp) {
+		if err != nil || entry.Header.Timestamp >= ordered.Start {
 			return ordered, err
 		}
 		body, err := block.DecodeBody(encoded)
@@ -30,9 +30,9 @@ func (s *Store) ReadOrderedDay(last *block.Entry, offset block.UTCOffset) (state
 	return ordered, nil
 }
 
-// findFirstBlockOfDay returns the first block up to last that was ordered on day or later, or else last + 1. It needs the location
-// only if no block on this disk is from an earlier day.
-func (s *Store) findFirstBlockOfDay(day block.Period, last block.Number) (block.Number, error) {
+// findFirstBlockSince returns the first block up to last that was ordered at start or later, or else last + 1. It needs the location
+// only if no block on this disk was ordered before start.
+func (s *Store) findFirstBlockSince(start block.Timestamp, last block.Number) (block.Number, error) {
 	var err error
 	// newestDeleted is the greatest probed number that only the location has.
 	var newestDeleted block.Number
@@ -46,7 +46,7 @@ func (s *Store) findFirstBlockOfDay(day block.Period, last block.Number) (block.
 		} else {
 			err = cmp.Or(err, s.wrapBlockError(number, readErr))
 		}
-		return readErr != nil || day.StartsAfter(entry.Timestamp)
+		return readErr != nil || entry.Timestamp < start
 	})
 	if err != nil || first-1 != newestDeleted {
 		return first, err
@@ -57,7 +57,7 @@ func (s *Store) findFirstBlockOfDay(day block.Period, last block.Number) (block.
 		}
 		var entry block.Entry
 		entry, _, err = s.ReadBlock(number)
-		return err != nil || day.StartsAfter(entry.Timestamp)
+		return err != nil || entry.Timestamp < start
 	})
 	return first, err
 }

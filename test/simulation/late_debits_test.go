@@ -11,17 +11,30 @@ import (
 
 func TestDailyLimitCountsADebitThatProversDelayPastMidnight(t *testing.T) {
 	t.Parallel()
+	checkLateDebit(t, block.DailyDebitLimit, day)
+}
+
+func TestMonthlyLimitCountsADebitThatProversDelayPastTheMonthsEnd(t *testing.T) {
+	t.Parallel()
+	checkLateDebit(t, block.MonthlyDebitLimit, 31*day)
+}
+
+// checkLateDebit delays a debit past the end of the simulation's first period.
+func checkLateDebit(t *testing.T, kind block.LimitKind, periodLength time.Duration) {
 	const timeToMidnight = 30 * time.Second
 	for _, shouldRestart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", shouldRestart), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(*firstSeed, getLogOutput())
 			if err := s.run(func() {
-				s.allowedLead = day - timeToMidnight
+				s.allowedLead = periodLength - timeToMidnight
 				stepClocks(s.allowedLead, s.listMachines()...)
 				s.requireRecovery()
-				newDebit := func(amount uint64) *block.Operation { return s.newExpiring(block.KindTransfer, amount, 2*day) }
-				limit := &block.Details{Extension: block.Extension{Limits: block.LimitChange{SetsDailyDebit: true, DailyDebit: 30}}}
+				newDebit := func(amount uint64) *block.Operation { return s.newExpiring(block.KindTransfer, amount, 2*periodLength) }
+				var changes block.Limits
+				changes[kind] = block.NewLimit(30)
+				limit := new(block.Details)
+				limit.SetLimitChanges(changes)
 				s.requireResult(&block.Operation{Kind: block.KindSetLimits, ID: s.generator.drawID(), From: newDebit(1).From, Details: limit}, block.ResultOK)
 				s.requireResult(newDebit(10), block.ResultOK)
 
@@ -31,7 +44,8 @@ func TestDailyLimitCountsADebitThatProversDelayPastMidnight(t *testing.T) {
 				s.runFor(10 * time.Second)
 				resume()
 				s.requireRecovery()
-				if s.requireResult(late, block.ResultOK); shouldRestart {
+				s.requireResult(late, block.ResultOK)
+				if shouldRestart {
 					s.crash(s.nodes...)()
 					s.requireRecovery()
 				}
