@@ -101,10 +101,12 @@ type checker struct {
 	knownHeights []uint64
 	blocks       map[uint64]*api.Block
 	blockHeights map[blockName]uint64
-	events       []*api.TransferEvent
-	outcomes     map[operationKey]*api.TransferEvent
-	batches      [][]*submission
-	submissions  map[operationKey][]*submission
+	// firstFormat5Height is that of the first of blocks with format 5 or later, or 0.
+	firstFormat5Height uint64
+	events             []*api.TransferEvent
+	outcomes           map[operationKey]*api.TransferEvent
+	batches            [][]*submission
+	submissions        map[operationKey][]*submission
 	// receipts has those of all submissions and lookups.
 	receipts map[operationKey][]*api.Receipt
 	model    *model

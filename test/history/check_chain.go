@@ -30,6 +30,9 @@ func (c *checker) checkBlocks() {
 					c.incrementCount("chain", "epoch_changes")
 				}
 			}
+			if block.Format >= firstAsOfVersion {
+				c.firstFormat5Height = cmp.Or(c.firstFormat5Height, block.Height)
+			}
 			c.blocks[block.Height], shardTips[block.Shard] = block, block
 			c.blockHeights[blockName{ShardEpoch{block.Shard, block.Epoch}, block.Number}] = block.Height
 			c.incrementCount("chain", "blocks")

@@ -8,6 +8,12 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
+// mayPrecedeVersion5 reports whether a node can have answered a read at height before version 5 was active. No node of the
+// previous release reaches a block of that version.
+func (c *checker) mayPrecedeVersion5(height uint64) bool {
+	return c.record.OpeningVersion < firstAsOfVersion && (c.firstFormat5Height == 0 || height < c.firstFormat5Height)
+}
+
 func (c *checker) checkBalances() {
 	type accountAtHeight struct{ account, height uint64 }
 	firstIncoming := map[accountAtHeight]uint64{}
@@ -31,14 +37,15 @@ func (c *checker) checkBalances() {
 			}
 			expected := c.model.getVersion(key.account, key.height).newAccount(key.account, firstIncoming[key])
 			expected.Asset = c.record.getAsset(key.account)
-			if account.OverflowAccount != 0 || c.record.OpeningVersion >= firstAsOfVersion {
+			mayBeFromVersion4 := account.OverflowAccount == 0 && c.mayPrecedeVersion5(key.height)
+			if !mayBeFromVersion4 {
 				expected.OverflowAccount = c.record.getOverflowAccount(key.account)
 			}
 			if key.account == c.record.CappedAccount {
 				// The account has no hold and no debt.
 				expected.Available, expected.Balance = min(expected.Balance, cappedBalance), min(expected.Balance, cappedBalance+expected.Incoming)
 			}
-			if account.Frozen && len(account.FreezeCauses) == 0 && c.record.OpeningVersion < firstAsOfVersion {
+			if mayBeFromVersion4 && len(account.FreezeCauses) == 0 {
 				expected.FreezeCauses = nil // A node of the previous release lists none.
 			}
 			if !proto.Equal(account, expected) {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
@@ -31,16 +32,20 @@ func (m *model) getIncomingRoom(id block.AccountID) uint64 {
 	return room
 }
 
-// keepCredit consumes a credit that its payee has as incoming, and takes the excess away.
-func (m *model) keepCredit(credit block.Credit) (excess uint64) {
-	if !credit.GetDetails().Fields.IsForced {
-		excess = credit.Amount - min(credit.Amount, m.getIncomingRoom(credit.To))
-		m.countAmount(credit.To, creditLimits, m.getShardTime(credit.To), credit.Amount-excess)
+// keepAmount consumes a credit of amount that id has as incoming, and takes the excess away.
+func (m *model) keepAmount(id block.AccountID, amount uint64, isForced bool) (excess uint64) {
+	if !isForced {
+		excess = amount - min(amount, m.getIncomingRoom(id))
+		m.countAmount(id, creditLimits, m.getShardTime(id), amount-excess)
 	}
-	m.updateAccount(credit.To, func(payee *modelAccount) {
-		payee.balance, payee.incoming = payee.balance-int64(excess), payee.incoming-credit.Amount
+	m.updateAccount(id, func(payee *modelAccount) {
+		payee.balance, payee.incoming = payee.balance-int64(excess), payee.incoming-amount
 	})
 	return excess
+}
+
+func (m *model) keepCredit(credit block.Credit) (excess uint64) {
+	return m.keepAmount(credit.To, credit.Amount, credit.GetDetails().Fields.IsForced)
 }
 
 func (m *model) getOverflowAccount(id block.AccountID) block.AccountID {
@@ -106,10 +111,16 @@ func (m *model) resolveDiversion(request *block.Operation) {
 	}
 }
 
-// projectAccounts returns the accounts with their excess.
-func (m *model) projectAccounts() map[block.AccountID]modelAccount {
-	accounts, projected := maps.Clone(m.accounts), *m
-	projected.accounts, projected.debitHistories = maps.Clone(m.accounts), maps.Clone(m.debitHistories)
+// cloneAccounts returns a model in which keepCredit does not change m. It shares the records of m.
+func (m *model) cloneAccounts() *model {
+	clone := *m
+	clone.accounts, clone.debitHistories, clone.shards = maps.Clone(m.accounts), maps.Clone(m.debitHistories), slices.Clone(m.shards)
+	return &clone
+}
+
+// projectAccounts returns the accounts with their excess, and the model after the consumption of every credit.
+func (m *model) projectAccounts() (accounts map[block.AccountID]modelAccount, projected *model) {
+	accounts, projected = maps.Clone(m.accounts), m.cloneAccounts()
 	for _, shard := range m.shards {
 		for _, segment := range shard.inbox {
 			for _, credit := range segment.Credits {
@@ -119,12 +130,5 @@ func (m *model) projectAccounts() map[block.AccountID]modelAccount {
 			}
 		}
 	}
-	return accounts
-}
-
-// mayHaveIncomingLimit reports whether the account id, which is account at height, may have had one then.
-func (m *model) mayHaveIncomingLimit(id block.AccountID, account modelAccount, height block.Height) bool {
-	shard := m.getShard(id)
-	profile := shard.rules.FindLimits(block.ProfileKey{Asset: id.Asset(m.shardCount), Code: account.code})
-	return account.limits.HasIncomingLimit() || account.code != 0 && (shard.rulesHeight > height || profile != nil && profile.HasIncomingLimit())
+	return accounts, projected
 }

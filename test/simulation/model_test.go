@@ -18,10 +18,11 @@ type model struct {
 	shardCount     int
 	supply         int64
 	accounts       map[block.AccountID]modelAccount
-	// states has the accounts at each height.
-	states  []map[block.AccountID]modelAccount
-	shards  []modelShard
-	records map[block.Key]*record
+	// states has the accounts at each height, and projections the model at each height after the consumption of every credit.
+	states      []map[block.AccountID]modelAccount
+	projections []*model
+	shards      []modelShard
+	records     map[block.Key]*record
 	// refundable is the part of each received payment that has not been refunded.
 	refundable map[payment]uint64
 	statements map[block.AccountID][]statementLine
@@ -56,9 +57,8 @@ type modelShard struct {
 	inbox   []block.InboxSegment
 	// assets has the totals that the headers give.
 	assets block.ShardAssets
-	// rules are those of the last block, and rulesHeight is the height at which they were adopted.
-	rules       *block.LimitRules
-	rulesHeight block.Height
+	// rules are those of the last block.
+	rules *block.LimitRules
 }
 
 type payment struct {
@@ -98,8 +98,13 @@ func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 			m.accounts[block.NewOverflowAccountID(shard, asset, shardCount)] = modelAccount{exists: true, treasury: true, asset: asset}
 		}
 	}
-	m.states = append(m.states, maps.Clone(m.accounts))
+	m.appendState()
 	return m
+}
+
+func (m *model) appendState() {
+	accounts, projected := m.projectAccounts()
+	m.states, m.projections = append(m.states, accounts), append(m.projections, projected)
 }
 
 func (m *model) getShard(id block.AccountID) *modelShard { return &m.shards[int(id)%m.shardCount] }
@@ -124,7 +129,7 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 	}
 	shard.entries = append(shard.entries, *entry)
 	if body.Rules != nil {
-		shard.rules, shard.rulesHeight = body.Rules, entry.Height
+		shard.rules = body.Rules
 	}
 	segments := body.Segments
 	for position := range len(body.Operations) + 1 {
@@ -150,7 +155,7 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 	if len(m.unrecorded) > 0 {
 		return fmt.Errorf("the block lacks the record of %s", describeOperation(&m.unrecorded[0]))
 	}
-	m.states = append(m.states, m.projectAccounts())
+	m.appendState()
 	return m.checkTotals(header)
 }
 

@@ -134,8 +134,12 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 	return nil
 }
 
+// needsAdmin leaves out releases, returns and their cancellations, whose scope only the gateway checks.
 func (m *model) needsAdmin(operation *block.Operation) bool {
-	return m.accounts[operation.From].treasury && !operation.From.IsSystem(m.shardCount) || operation.GetDetails().Treasury
+	if operation.From.IsOverflow(m.shardCount) && (operation.Kind.ResolvesDiversion() || operation.Kind == block.KindCancel) {
+		return false
+	}
+	return m.accounts[operation.From].treasury || operation.GetDetails().Treasury
 }
 
 // checkCause checks that some attempt can have produced the record. One that was refused or dropped cannot.

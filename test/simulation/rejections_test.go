@@ -31,14 +31,12 @@ func (m *model) checkAsOfHeight(entry *block.Entry, operations []block.Operation
 	payer, isShown := m.states[height][rejected.From], false
 	switch rejected.Result {
 	case block.ResultInsufficientFunds:
-		spendable := payer.balance + int64(payer.overdraftLimit) - int64(payer.held+payer.excess)
+		projected := m.projections[height].cloneAccounts()
+		projected.getShard(rejected.From).entries = []block.Entry{*entry} // The group runs at the time of its block.
 		for _, earlier := range operations[position-int(details.Link.Index) : position] {
-			// A limit may divert what an earlier member pays.
-			if earlier.From == rejected.From || !m.mayHaveIncomingLimit(rejected.From, payer, height) {
-				spendable += m.computeSpendableChange(&earlier, rejected.From)
-			}
+			projected.applyMemberTo(rejected.From, &earlier)
 		}
-		isShown = int64(rejected.Amount) > spendable
+		isShown = int64(rejected.Amount) > projected.accounts[rejected.From].getSpendable()
 	case block.ResultAccountNotEmpty:
 		isShown = payer.balance != 0 || payer.held != 0
 	case block.ResultPaymentNotFound:
@@ -53,28 +51,38 @@ func (m *model) checkAsOfHeight(entry *block.Entry, operations []block.Operation
 	return nil
 }
 
-// computeSpendableChange returns what the success of a linked operation adds to the money that account can spend.
-func (m *model) computeSpendableChange(operation *block.Operation, account block.AccountID) (change int64) {
-	payee, amount, released := operation.To, operation.Amount, uint64(0)
-	if operation.Kind == block.KindCapture || operation.Kind == block.KindVoid {
+// applyMemberTo applies the success of a linked operation to the balance and the holds of id, whose limits divert the excess of a credit.
+func (m *model) applyMemberTo(id block.AccountID, operation *block.Operation) {
+	paid, held := block.Leg{To: operation.To, Amount: operation.Amount}, int64(0)
+	switch operation.Kind {
+	case block.KindHold:
+		paid, held = block.Leg{}, int64(operation.Amount)
+	case block.KindVoid:
+		paid, held = block.Leg{}, -int64(m.records[operation.Details.Target].operation.Amount)
+	case block.KindCapture:
 		hold := m.records[operation.Details.Target].operation
-		released = hold.Amount
-		if operation.Kind == block.KindCapture {
-			payee, amount = hold.To, cmp.Or(amount, hold.Amount)
+		paid, held = block.Leg{To: hold.To, Amount: cmp.Or(operation.Amount, hold.Amount)}, -int64(hold.Amount)
+	default:
+	}
+	if operation.From == id {
+		m.updateAccount(id, func(payer *modelAccount) {
+			payer.balance, payer.held = payer.balance-int64(paid.Amount), uint64(int64(payer.held)+held)
+		})
+		return
+	}
+	legs := operation.Details.Legs
+	if len(legs) == 0 {
+		legs = []block.Leg{paid}
+	}
+	for _, leg := range legs {
+		if leg.To != id {
+			continue
 		}
+		m.updateAccount(id, func(payee *modelAccount) {
+			payee.balance, payee.incoming = payee.balance+int64(leg.Amount), payee.incoming+leg.Amount
+		})
+		m.keepAmount(id, leg.Amount, operation.Details.Force)
 	}
-	if operation.From == account {
-		return int64(released) - int64(amount)
-	}
-	for _, leg := range operation.Details.Legs {
-		if leg.To == account {
-			change += int64(leg.Amount)
-		}
-	}
-	if len(operation.Details.Legs) == 0 && payee == account && operation.Kind != block.KindHold {
-		return int64(amount)
-	}
-	return change
 }
 
 func (m *model) wasRefundableAt(key block.Key, payee block.AccountID, height block.Height) bool {

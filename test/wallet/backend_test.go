@@ -14,6 +14,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -32,7 +33,10 @@ func (w *walletTest) createNeighbor(neighbor uint64) uint64 {
 func (w *walletTest) requireAccount(id uint64, expected *pollardv1.Account) {
 	w.t.Helper()
 	actual := w.getAccount(id)
-	actual.Id, actual.Incoming, actual.OverflowAccount, actual.DailyDebitsDay = 0, 0, 0, ""
+	actual.Id, actual.Incoming, actual.DailyDebitsDay = 0, 0, ""
+	shardCount := int(w.cluster.Genesis.GetShardCount())
+	expected = proto.CloneOf(expected)
+	expected.OverflowAccount = uint64(block.NewOverflowAccountID(block.AccountID(id).Shard(shardCount), block.GenesisAsset, shardCount))
 	if !proto.Equal(actual, expected) {
 		w.t.Fatalf("account %d is %v, expected %v", id, actual, expected)
 	}
