@@ -220,6 +220,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Two unique creations of one call raced on a height](creations-race-on-reservation-height.md)
 - [Credits alone kept a shard refusing its own payments](credits-keep-a-shard-refusing.md)
 - [A day's statement could exceed the daily limit](daily-limit-across-midnight.md)
+- [A month's statement could exceed the monthly limit](monthly-limit-across-months.md)
 - [A different damaged block on each replica stopped the shard](damage-on-every-replica.md)
 - [Each excess repayment in a batch costs a resend](excess-repayments-need-many-resends.md)
 - [Expired things paid for 15 minutes after a long stop](expired-things-pay-after-a-long-stop.md)
