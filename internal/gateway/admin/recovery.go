@@ -157,7 +157,9 @@ func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Surv
 	if err := auth.CheckCallerInConfig(ctx, survey.GetConfig()); err != nil {
 		return err
 	}
-	generation, err := survey.Force(ctx, forcedrecovery.LocationState{FinalHeight: progress.FinalHeight, LastGeneration: progress.LastGeneration})
+	generation, err := survey.Force(ctx, forcedrecovery.LocationState{
+		FinalHeight: progress.FinalHeight, UploadedHeight: progress.UploadedHeight, ChainHash: progress.ChainHash, LastGeneration: progress.LastGeneration,
+	})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ type Progress struct {
 	FinalHeight block.Height
 	// UploadedHeight is that of the last block in the location, of any generation.
 	UploadedHeight block.Height
+	// ChainHash is the hexadecimal one at UploadedHeight if the generation has written the last manifest, and otherwise "".
+	ChainHash string
 	// Successor is a generation that has replaced it, or 0. LastGeneration is the greatest one in use.
 	Successor, LastGeneration block.Generation
 }
@@ -32,7 +34,7 @@ func ReadProgress(ctx context.Context, objects objectstore.Store, chainID string
 	progress.FinalHeight, err = head.ReadBacklog(ctx, generation)
 	switch owner := head.GetGeneration(); {
 	case owner == generation:
-		progress.FinalHeight = max(progress.FinalHeight, head.Height)
+		progress.FinalHeight, progress.ChainHash = max(progress.FinalHeight, head.Height), head.ChainHash
 	case owner > generation && head.Owner != nil:
 		progress.Successor = max(progress.Successor, owner)
 	}

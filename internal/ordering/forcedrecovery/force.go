@@ -2,6 +2,7 @@ package forcedrecovery
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,9 @@ import (
 type LocationState struct {
 	// FinalHeight is a height that the surveyed generation has reached.
 	FinalHeight block.Height
+	// ChainHash is the hexadecimal one at UploadedHeight, or "".
+	UploadedHeight block.Height
+	ChainHash      string
 	// LastGeneration is the greatest one in use.
 	LastGeneration block.Generation
 }
@@ -23,8 +27,8 @@ type LocationState struct {
 // Force retires the lost processes on every survivor, and makes the orderers continue the longest log in the generation that
 // it returns. It requires that CheckSurvivors has passed, and that no replacement is missing.
 func (s *Survey) Force(ctx context.Context, location LocationState) (block.Generation, error) {
-	if height := block.Height(s.replies[s.findLongestLog()].GetTail().GetHeight()); height < location.FinalHeight {
-		return 0, fmt.Errorf("the history location knows of final blocks up to height %d, but the longest surviving log ends at height %d: %s", location.FinalHeight, height, RestoreAdvice)
+	if err := s.checkLocation(location); err != nil {
+		return 0, err
 	}
 	retirements, err := s.buildRetirements(location.LastGeneration)
 	if err != nil {
@@ -47,6 +51,21 @@ func (s *Survey) Force(ctx context.Context, location LocationState) (block.Gener
 		Step: wire.ForcedRecoveryRequest_STEP_ADOPT, Incarnations: incarnations, LastPosition: &wire.LogPosition{Term: retirements.GetTerm(), Index: kept.GetIndex() + 1},
 	})
 	return block.Generation(retirements.GetGeneration()), err
+}
+
+// checkLocation also compares the uncommitted end of the longest log, which a lost majority may have replaced.
+func (s *Survey) checkLocation(location LocationState) error {
+	tail := s.replies[s.findLongestLog()].GetTail()
+	height, hashes := block.Height(tail.GetHeight()), tail.GetChainHashes()
+	if height < location.FinalHeight {
+		return fmt.Errorf("the history location knows of final blocks up to height %d, but the longest surviving log ends at height %d: %s", location.FinalHeight, height, RestoreAdvice)
+	}
+	index := len(hashes) - 1 - int(height-location.UploadedHeight)
+	if location.ChainHash != "" && index >= 0 && index < len(hashes) && hex.EncodeToString(hashes[index]) != location.ChainHash {
+		return fmt.Errorf("the history location has the final chain hash %s at height %d, but the longest surviving log has %x: %s",
+			location.ChainHash, location.UploadedHeight, hashes[index], RestoreAdvice)
+	}
+	return nil
 }
 
 // buildRetirements chooses a term and a generation above all that an earlier attempt may have used.

@@ -60,3 +60,21 @@ func TestRefusalNamesTheNodeThatHasSeenMoreThanTheLogs(t *testing.T) {
 		t.Errorf("CheckSurvivors returns %v, expected it to name node-2", err)
 	}
 }
+
+func TestRecoveryIsRefusedIfTheLocationHasOtherBlocksThanTheEndOfTheLog(t *testing.T) {
+	for location, isRefused := range map[LocationState]bool{
+		{UploadedHeight: 90, ChainHash: "90"}: false,
+		{UploadedHeight: 90, ChainHash: "89"}: true,
+		{UploadedHeight: 89, ChainHash: "89"}: false,
+		{UploadedHeight: 89, ChainHash: "90"}: true,
+		{UploadedHeight: 88, ChainHash: "88"}: false, // The orderer has applied that block.
+		{UploadedHeight: 90}:                  false,
+		{FinalHeight: 91}:                     true,
+	} {
+		s := newTestSurvey()
+		s.replies["orderer-4"].Tail.ChainHashes = [][]byte{{0x89}, {0x90}}
+		if err := s.checkLocation(location); (err != nil) != isRefused {
+			t.Errorf("with the location %+v, checkLocation returns %v", location, err)
+		}
+	}
+}

@@ -115,7 +115,12 @@ func replayTail(checkpoint *wire.ChainSnapshot, entries []*raftpb.Entry, verifie
 		if prepared, err := prepareProposal(entry.GetData(), &proposal, verifier); errors.Is(err, errNewerVersion) {
 			return nil, err
 		} else if err == nil {
-			_, _ = state.Apply(prepared, block.Timestamp(proposal.GetTimestamp())) // A log keeps refused commands, which change nothing.
+			events, _ := state.Apply(prepared, block.Timestamp(proposal.GetTimestamp())) // A log keeps refused commands, which change nothing.
+			for _, event := range events {
+				if event.Block != nil {
+					tail.ChainHashes = append(tail.ChainHashes, event.Block.Entry.ChainHash[:])
+				}
+			}
 		}
 		if countIssuedNumbers(&state.View) != issuedCount {
 			tail.Cuts = append(tail.Cuts, cut)

@@ -476,7 +476,9 @@ type LogTail struct {
 	// The orderer knows the entries up to this index to be committed.
 	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The point before each entry that the orderer has not applied, and that creates an account or starts an epoch, in order.
-	Cuts          []*LogCut `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts []*LogCut `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// The chain hash of each block that the orderer has not applied. The last one is that of height.
+	ChainHashes   [][]byte `protobuf:"bytes,5,rep,name=chain_hashes,json=chainHashes,proto3" json:"chain_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,13 @@ func (x *LogTail) GetCommitIndex() uint64 {
 func (x *LogTail) GetCuts() []*LogCut {
 	if x != nil {
 		return x.Cuts
+	}
+	return nil
+}
+
+func (x *LogTail) GetChainHashes() [][]byte {
+	if x != nil {
+		return x.ChainHashes
 	}
 	return nil
 }
@@ -766,12 +775,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"enrollment\x18\x01 \x01(\v2\x18.pollard.wire.EnrollmentR\n" +
 	"enrollment\x12\"\n" +
-	"\fregistration\x18\x02 \x01(\fR\fregistration\"\x9c\x01\n" +
+	"\fregistration\x18\x02 \x01(\fR\fregistration\"\xbf\x01\n" +
 	"\aLogTail\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x04cuts\x18\x04 \x03(\v2\x14.pollard.wire.LogCutR\x04cuts\"W\n" +
+	"\x04cuts\x18\x04 \x03(\v2\x14.pollard.wire.LogCutR\x04cuts\x12!\n" +
+	"\fchain_hashes\x18\x05 \x03(\fR\vchainHashes\"W\n" +
 	"\x06LogCut\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"0\n" +
