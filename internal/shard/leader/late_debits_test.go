@@ -215,12 +215,12 @@ func (f *fixture) requireRemainderAfterReads(amount uint64) {
 
 func TestMonthlyLimitCountsADebitWhoseOrderingStallsPastTheMonthsEnd(t *testing.T) {
 	for _, offset := range []block.UTCOffset{0, 8 * 60, -210} {
-		for _, idleDays := range []time.Duration{0, 1, 29} {
+		for _, idleTime := range []time.Duration{0, 24 * time.Hour, 29 * 24 * time.Hour} {
 			for _, kinds := range [][]block.LimitKind{{block.MonthlyDebitLimit}, {block.DailyDebitLimit, block.MonthlyDebitLimit}} {
-				t.Run(fmt.Sprint(offset, idleDays.Nanoseconds(), kinds), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s,%s,%s", offset, idleTime, kinds), func(t *testing.T) {
 					f := newMonthEndFixture(t, offset, kinds...)
 					f.orderLateDebit(70)
-					f.orderOtherPayment(idleDays * 24 * time.Hour)
+					f.orderOtherPayment(idleTime)
 					f.requireRemainderAfterReads(30)
 					f.commitBlocks()
 					f.env.LedgerTime += block.Timestamp((31 * 24 * time.Hour).Microseconds())
