@@ -1,0 +1,60 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+// checkTimelyPayments offers one core twice the single calls that it can serve, at the measured costs of a call and of a refusal.
+// A refused call is resent up to resendCount times. It fails unless the guaranteed payments of the last second waited for under a second.
+func checkTimelyPayments(resendCount int) error {
+	const callCost, refusalCost, duration = 13 * time.Microsecond, 5 * time.Microsecond, 6 * time.Second
+	type attempt struct {
+		class       Class
+		sendTime    time.Duration
+		resendCount int
+	}
+	p := NewPolicy(testMemoryBytes, 1, Meter{getNoWait, getNoWait})
+	var socket, resends []attempt
+	var busyUntil time.Duration
+	timelyCount := 0
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+		for range 50 {
+			socket = append(socket, attempt{ClassPayment, elapsed, 0}, attempt{ClassLookup, elapsed, 0}, attempt{ClassLookup, elapsed, 0})
+		}
+		for ; len(resends) > 0 && resends[0].sendTime <= elapsed; resends = resends[1:] {
+			socket = append(socket, resends[0])
+		}
+		for busyUntil = max(busyUntil, elapsed); len(socket) > 0 && busyUntil < elapsed+time.Millisecond; socket = socket[1:] {
+			next, now := socket[0], testStart.Add(elapsed)
+			if p.ShouldShed(now, Token{}, next.class, elapsed-next.sendTime) {
+				busyUntil += refusalCost
+				if next.resendCount < resendCount {
+					resends = append(resends, attempt{next.class, elapsed + retryAfterOverload, next.resendCount + 1})
+				}
+				continue
+			}
+			busyUntil += callCost
+			if next.class == ClassPayment {
+				p.AdmitOperations(now, Token{}, 1, keepPrefix)
+				if elapsed >= duration-time.Second && elapsed-next.sendTime < time.Second {
+					timelyCount++
+				}
+			}
+		}
+	}
+	if timelyCount < 11_000 {
+		return fmt.Errorf("%d payments waited for under a second, expected about 12,000 or more", timelyCount)
+	}
+	return nil
+}
+
+func TestKnownBugResendsKeepAnOverloadedNodeSaturated(t *testing.T) {
+	if err := checkTimelyPayments(0); err != nil {
+		t.Fatalf("without resends: %v", err)
+	}
+	knownbug.ExpectFailure(t, "waited for under a second", checkTimelyPayments(20))
+}
