@@ -98,6 +98,8 @@ the kernel queues the rest. That wait has a budget of 1 s, plus 1 ms for each co
 ## Checks
 
 - h2spec with `--strict` passes 146 of 146, with callbacks and through the adapter, against an echo on loopback. `TestServerPassesH2spec` repeats that with callbacks and TLS, in half a second.
+- A node with a budget of 400 MiB under `ulimit -d 800000` took four floods of 1,100 cleartext connections without a token: many fields in two sizes, pings, and an incomplete field. It peaked at 446 MB
+  resident, and `/readyz` and a payment passed after 3 s of each. No cgroup was tried, so kernel memory was not capped.
 - `TestHandlersBehaveAsWithNetHTTP` compares the adapter with net/http. `FuzzInput` has 400 seeded inputs, and 55,000 more under `go test -fuzz` found nothing.
 - curl (HTTP/1.0, 1.1 and 2, chunked, with `Expect`), grpcurl and Node's `http2` and `https` ran by hand against a node. The tests run grpc-go, Chromium, HAProxy and nginx.
 
