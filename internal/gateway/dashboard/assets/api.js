@@ -17,7 +17,7 @@
  * @typedef {{height: string, orderedAt: string, proofDurationMicros?: string, proofBlockCount?: number}} Block
  * @typedef {{
  *   kind: string, from: string, to: string, amount: string, reference: string, expiresAt?: string, holdId: string, paymentId: string,
- *   credits: {to: string, amount: string}[], code?: number, externalId?: string,
+ *   credits: {to: string, amount: string}[], code?: number, externalId?: string, counterparty?: string,
  * }} Transfer
  * @typedef {{
  *   id: string, from: string, status: string, reason: string, message: string, shard: number, epoch: string, number: string,

@@ -11,6 +11,7 @@ import { InputError, parseAccountId, parsePaymentId } from "./input.js";
 
 const pollIntervalMillis = 1000;
 const refundableKinds = ["KIND_TRANSFER", "KIND_SPLIT", "KIND_CAPTURE"];
+const paymentKinds = [...refundableKinds, "KIND_REFUND", "KIND_RELEASE_OVERFLOW", "KIND_RETURN_OVERFLOW"];
 const unreadableText = "cannot be read now";
 const resendAdvice = "The sender can resend it with the same ID, or cancel it. Paying under a new ID could pay twice.";
 
@@ -180,7 +181,7 @@ function describeFinalOperation({ kind, amount, to }, holdEnding, capture) {
     const ending = holdEnding === "KIND_CAPTURE" ? describeCapture(BigInt(amount), capture) : holdEndings[holdEnding ?? ""];
     return ["idle", `Hold of ${formatInteger(amount)} for account ${to}: ${ending}`];
   }
-  if ([...refundableKinds, "KIND_REFUND"].includes(kind)) {
+  if (paymentKinds.includes(kind)) {
     return ["ok", `Paid: this ${formatKind(kind)} is final.`];
   }
   return ["idle", `This ${formatKind(kind)} operation is final. No money moved.`];
@@ -201,6 +202,12 @@ function describeCapture(heldAmount, capture) {
 /** @param {{to: string, amount: string}[]} credits */
 function createPayeeList(credits) {
   return createElement("span", credits.flatMap(({ to, amount }, index) => [`${index ? ", " : ""}${formatInteger(amount)} to `, createAccountLink(to)]));
+}
+
+/** @param {Transfer} transfer A refund, a release or a return. A release names the payer of its payment only in counterparty. */
+function createSourceField({ kind, paymentId, to, counterparty }) {
+  const payer = kind === "KIND_RELEASE_OVERFLOW" ? counterparty : to;
+  return { [kind === "KIND_REFUND" ? "Refund of" : "Excess of"]: payer ? createPaymentLink(paymentId, payer) : paymentId };
 }
 
 /** @param {Findings} findings The trace has the amount and payee that a capture takes from its hold. */
@@ -224,7 +231,7 @@ function createDetails({ receipt, trace, capture }) {
     Expiry: transfer?.expiresAt && formatTime(transfer.expiresAt),
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
     Capture: capture && createPaymentLink(capture.id, from),
-    "Refund of": transfer?.paymentId && createPaymentLink(transfer.paymentId, transfer.to),
+    ...(transfer?.paymentId && createSourceField(transfer)),
     Refunded: isRefundable(receipt) && refundedAmount === undefined ? unreadableText : refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
     "Sent by token": caller,
   });
@@ -258,7 +265,7 @@ function createStageTiles({ receipt, trace, hasTraceFailed }, outcomeSeverity) {
       const payment = `${formatInteger(amount)} to ${to}, shard ${shard}`;
       return consumedIn
         ? createTile("ok", `Consumed: ${payment}`, describeOrdering(consumedIn))
-        : createTile("idle", `Incoming: ${payment}`, `final and spendable; ${hasTraceFailed ? `the payee's block ${unreadableText}` : "waiting for the payee's block"}`);
+        : createTile("idle", `Incoming: ${payment}`, `final; ${hasTraceFailed ? `the payee's block ${unreadableText}` : "waiting for the payee's block"}`);
     }),
   ];
 }
