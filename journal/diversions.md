@@ -49,3 +49,9 @@ A test from outside found three more mistakes, each in a combination that the mo
 - **Money was stuck for a closed account under sanctions,** since a release needs room and a closed account took no change of limits. It now takes a change of its incoming limits.
   Ignoring them after a closure would let a race with that closure pass a limit.
 - The payee's evidence of a release was refused, because its counterparty is in the field of a hold's payee.
+
+The history checker once reported a wrong `payment_not_found` for the capped account, and its record was lost. The checker was at fault: that workload was the first to refund payments that
+were not final, and the checker required a refund to see every payment below its own height. To confirm that, a run of 40 s sent such refunds far more often. It had 19 of these rejections. In each the payment came
+from another shard and was ordered above the `asOfHeight`, which was at least the height known before the call.
+
+In a browser, the live page said of a release or a return that no money had moved, and linked a release to the wrong payer. A payment's own view still does not show its diversion; the payee's does.
