@@ -19,13 +19,17 @@ each inbox segment is consumed, and which version of the limit rules is adopted.
 
 ## What it found
 
-No account kept or spent more than a limit, and no read was wrong. All three faults are fixed, with tests.
+No account kept or spent more than a limit, and no read was wrong. These three faults are fixed, with tests.
 
 | Fault | Found by | Cause |
 | --- | --- | --- |
 | A rejected refund of a diverted credit that is not refundable made every later audit fail | Random requests, and the audit after them | The store left out the diverted amount of such a credit, and the audit did not |
 | Money that a closed account's limit of 0 had diverted could never be paid out | Reading | Each rule was right by itself: a closed account took no change, and a diverted return can only be released |
 | A payee's evidence of a release or a return was refused | Verifying evidence of every kind | The check for a hold's payee read a field that these kinds use for another party |
+
+One deviation from the manual stays, and is now documented. A profile can remove a limit without clearing its sum. If the limit returns on the next day, that day's sum starts
+from the debits that were in flight at midnight, although no limit applied to them. The account can then spend less than its limit, by at most those debits, and never more.
+The day's statement does show them, and an exact rule would need the leader to know each debit's limit.
 
 ## Wrong guesses
 
