@@ -54,8 +54,9 @@ The simulator found one fault of liveness in 100 seeds of interruptions. The com
 | In an upgraded cluster, a replacement node knows only the genesis's version, and told the operator to finish the upgrade | It asks its peers for their lowest version |
 | A process reported the enrollment ID of its start. After a reload of its credentials it looked like its own replacement, and could be declared lost while it ran | It reports the current one |
 | The location was compared by height alone. A lost majority that had uploaded other blocks at the heights of a survivor's uncommitted entries lost those final blocks | The survey has the chain hashes of those entries, and the command refuses if the location's differs |
+| The command learns the lost nodes' endpoints from a survivor, and sent registrations to the side that was only cut off | They go to the node that has made the recovery |
 
-Only the unregistered replacement first showed on real processes. The others came from reading. Each has a test that failed first.
+Only the two faults of the registrations first showed on real processes. The others came from reading. Each has a test that failed first.
 
 ## What remains
 
@@ -63,7 +64,6 @@ Only the unregistered replacement first showed on real processes. The others cam
 - If a node has seen more than the surviving logs hold, the command refuses, and the way out is a restore from the disks.
 - A survivor that loses its disk while a retired majority of the orderers runs can hear those first. If it is a node, and takes a block from them, the orderers halt as after any fork.
 - A relayed receipt and a backlog note have a height but no chain hash. If a cut-off majority has ordered other blocks at the heights of the kept log's uncommitted end, only the location can show it.
-- If the command's own host reaches nodes that were only cut off, it can send a registration to them. `status` then shows that replacement as unregistered.
 - A height of the old generation counts as shared up to the end of the kept log, although a cut-off majority may have ordered other blocks at its last heights.
 
 ## Evidence

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -28,7 +30,7 @@ func newRecoverCommand(flags *clientFlags) *cobra.Command {
 	var lost []string
 	command := newChangeCommand(flags, "recover --lost NAMES", "Resume without orderers and nodes that are lost for good, and retire them", 0,
 		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
-			return recoverCluster(command, ledger, strings.Fields(strings.Join(lost, " ")))
+			return recoverCluster(command, &recoveryCaller{call: ledger.CallRunningNode}, strings.Fields(strings.Join(lost, " ")))
 		})
 	command.Long = `Declare orderers and nodes lost for good. Their certificates are revoked, and the cluster resumes without them.
 If the orderers have no leader, they continue the longest surviving log as a new generation. What only the lost
@@ -42,10 +44,33 @@ It registers every replacement that runs.`
 	return command
 }
 
-func recoverCluster(command *cobra.Command, ledger *client.Client, lost []string) (string, error) {
+// recoveryCaller sends the registrations to the node that has made the recovery. The client may also know nodes that were only
+// cut off, and whose chain has not had it.
+type recoveryCaller struct {
+	// call repeats a request with any node's connection until it has a result.
+	call        func(context.Context, func(context.Context, *connect.Client) error) error
+	coordinator *connect.Client
+}
+
+func (c *recoveryCaller) callAnyNode(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	return c.call(ctx, func(ctx context.Context, connection *connect.Client) error {
+		err := request(ctx, connection)
+		if err == nil {
+			c.coordinator = connection
+		}
+		return err
+	})
+}
+
+// callCoordinator requires a successful callAnyNode.
+func (c *recoveryCaller) callCoordinator(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	return c.call(ctx, func(ctx context.Context, _ *connect.Client) error { return request(ctx, c.coordinator) })
+}
+
+func recoverCluster(command *cobra.Command, caller *recoveryCaller, lost []string) (string, error) {
 	var response *pollardv1.RecoverClusterResponse
 	if err := repeatStep(command, func() (_ string, err error) {
-		response, err = callAdminThrough(command, ledger.CallRunningNode, adminService.RecoverCluster, &pollardv1.RecoverClusterRequest{Lost: lost})
+		response, err = callAdminThrough(command, caller.callAnyNode, adminService.RecoverCluster, &pollardv1.RecoverClusterRequest{Lost: lost})
 		if missing := response.GetMissingReplacements(); len(missing) > 0 {
 			return fmt.Sprintf("waiting for replacements of %s: run 'pollard issue NAME --replace' for each, and start it on an empty data directory", strings.Join(missing, ", ")), err
 		}
@@ -58,7 +83,7 @@ func recoverCluster(command *cobra.Command, ledger *client.Client, lost []string
 	}
 	lines := []string{fmt.Sprintf("The cluster runs generation %d, and has retired %s. Never start those again.", response.GetGeneration(), strings.Join(lost, ", "))}
 	for _, replacement := range response.GetReplacements() {
-		if _, err := callAdminThrough(command, ledger.CallRunningNode, adminService.RegisterProcess, replacement); err != nil {
+		if _, err := callAdminThrough(command, caller.callCoordinator, adminService.RegisterProcess, replacement); err != nil {
 			return "", fmt.Errorf("the cluster has resumed, but the replacement of %s needs 'pollard cluster replace': %w", replacement.GetName(), err)
 		}
 		lines = append(lines, fmt.Sprintf("The replacement of %s at %s is registered.", replacement.GetName(), replacement.GetAddress()))
