@@ -98,3 +98,44 @@ idle machine of 32 cores, with 40 million accounts, 30% across shards and no his
 
 At 60,000 a second, version 5 was 1% slower in each pair, which is less than the range of either. A second series, of e315072, had 1,407, 1,340 and 1,371 ms against
 1,536, 1,320 and 1,400. We saw no other difference.
+
+## After the new path of a small call
+
+The [call server](call-server.md), the [pipeline](call-pipeline.md), [batched reads](batched-reads.md), [shared forwards](forward-batches.md) and a cheaper generator replaced the row that was far from its limit. Each has its own
+gain in its file. These runs are of 98c6996c against 34da23f, alternately on one idle machine of 32 cores, with 40 million accounts, 8 shards, 16 prover workers, real proofs, no TLS on the API and 15 s of load. Each commit used its
+own generator, and that of 34da23f collapses too. No answer was wrong. We borrowed no separate machines, since one machine answered the question.
+
+| Load | Figure | 34da23f | Now |
+| --- | --- | --- | --- |
+| 60,000 single JSON payments and 120,000 single reads | Final a second | 6,253; 1,861; 1,600 | All |
+| | Final p99, ms | 85,852; 54,919; 65,307 | 581; 580; 578 |
+| | Proof p99, ms | 1,568; 1,601; 1,831 | 343; 337; 343 |
+| | Balance and receipt read p99, ms | Over 38,000 | 20 and 16; 20 and 17; 20 and 16 |
+| | Cores of nodes and orderers | 13.4; 13.4; 11.7 | 5.5; 5.5; 5.4 |
+| 250,000 in batches of 8,192 | Final p99, ms | 682; 603; 610 | 584; 601; 602 |
+| | Cores of nodes and orderers | 6.7; 6.1; 5.8 | 5.2; 5.2; 5.1 |
+
+**Latency is now the block and the proof.** The p99 of the wait for a block is 248 ms, and that of the proof 340 ms on these busy cores. The final p99 is below their sum. It is 1.26 times the limit of 460 ms, which assumes a proof of 200 ms.
+
+**The nodes' CPU** at that load, with TLS and 192 connections: 5.0 cores, or 28 µs for each of the 180,000 calls, fixed costs included. The orderers used 0.8. This is one profile of 6 s, by the innermost package of each stack. Provers slept, and
+everything ran on 15 cores of a busy machine, where the generators fell 97 ms behind and 4% of the reads were shed.
+
+| Part | Share |
+| --- | --- |
+| The HTTP/2 server, with its system calls and TLS | 36% |
+| Tokens, admission and the gateway's handlers | 13% |
+| JSON and conversions | 11% |
+| Leaders, execution and Merkle trees | 8% |
+| Replicas, the ordering client and the dispatcher | 6% |
+| Links between processes | 6% |
+| Reads below the gateway | 6% |
+| The scheduler | 5% |
+| Stores and indexes | 4% |
+| Routers | 4% |
+| Garbage collection in the background and in assists | 2% |
+
+**A failure at that load** raises the worst second's p99 from about 600 ms to 749 and 764 ms for a killed node, and to 765–790 ms for a paused one. A third run with a kill had 930 ms, while the host withheld 55 s of CPU time. The goals
+are rises of 150 and 250 ms, so the kill is at or just above its goal. Our first runs showed almost no rise: they measured 15 s, and both faults fell outside that window. The nodes' memory at the start gave it away.
+
+**What is left**, in order: callers that resend without a limit [keep a node saturated](overload.md); a read's p99 has no margin, and is 32–36 ms at an eighth of the national peak; [holds and refunds](cost-of-a-transfer.md) cost almost
+twice their goal; and a busy host still doubles the final p99, through the proofs.
