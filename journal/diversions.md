@@ -55,3 +55,9 @@ were not final, and the checker required a refund to see every payment below its
 from another shard and was ordered above the `asOfHeight`, which was at least the height known before the call.
 
 In a browser, the live page said of a release or a return that no money had moved, and linked a release to the wrong payer. A payment's own view still does not show its diversion; the payee's does.
+
+## A rejected closure whose cause no read showed
+
+A random simulation found an account that owed 14 and had an unconsumed credit of 14, which its daily limit would divert. Its closure was rightly rejected, and the leader checked that against the ordered state with the
+diversion projected. But a read projects it only into `available`, which stops at 0, so at the rejection's `asOfHeight` the account looked empty. A closure is now checked against the whole credit, as a read shows it, and so
+waits until the diversion is ordered. Showing the excess in the API would also have worked, with a field that only this case needs. `TestRejectedClosureWaitsForTheDiversionOfItsRepayment` fails without the change.

@@ -47,7 +47,8 @@ func (b *Builder) IsRejectedIn(ordered OrderedState, group []block.Operation, ex
 	}
 	projection, creditCount := ordered.projectCredits(maps.Keys(incoming))
 	for payee, amount := range incoming {
-		if projected := projection.payees[payee]; projected != nil {
+		// A read shows a future diversion only in the available amount, and not in the balance or the debt that prevents a closure.
+		if projected := projection.payees[payee]; projected != nil && expected.Result != block.ResultAccountNotEmpty {
 			fork.replaceAccount(payee.Index(fork.shardCount), &projected.Account)
 		} else if _, err := fork.creditAccount(payee, amount, true); err != nil {
 			return false, creditCount

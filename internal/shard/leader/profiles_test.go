@@ -79,6 +79,23 @@ func TestRejectionDoesNotWaitForADiversionThatAReadShows(t *testing.T) {
 	f.requireResult(f.submitDebit(10), block.ResultOK)
 }
 
+// Until the diversion is ordered, a read shows the debt as repaid, and so the account as empty.
+func TestRejectedClosureWaitsForTheDiversionOfItsRepayment(t *testing.T) {
+	f := newFixture(t)
+	f.env.DebtLimit = testDebt
+	f.setBalance(2, 0)
+	f.requireResult(f.submitConfirmed(f.newForcedTransfer(2, 1, 1)), block.ResultOK)
+	f.orderProfile(block.DailyCreditLimit, 0)
+	f.orderBacklog()
+	f.orderBacklog()
+	f.orderCredit(2, 1)
+	answers := f.submitConfirmed(block.Operation{Kind: block.KindCloseAccount, ID: block.OperationID{1}, From: 2})
+	f.requireStatus(answers, receipt.StatusUnknown)
+	f.orderBacklog()
+	f.requireResult(answers, block.ResultAccountNotEmpty)
+	f.requireAsOfHeight(answers, f.env.View.Height)
+}
+
 func TestLargestGroupAndSegmentFitIfEveryCreditIsDiverted(t *testing.T) {
 	f := newFixture(t)
 	f.orderProfile(block.DailyCreditLimit, 0)
