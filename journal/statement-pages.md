@@ -58,3 +58,5 @@ I had overlooked the last row. A page that ends below the tip needs the credits 
 | Disk for a transfer, bytes | 71.5; 71.5; 72.5 | 83.4; 82.1; 83.4 |
 
 The gateway now builds a page with three allocations instead of three for each entry. It derives the summary from the last entry, where it had made a second query.
+
+Through the API a page of 100 entries costs [about 0.55 ms](other-calls.md), against a goal of 0.4. We have not run 20,000 pages a second.

@@ -137,5 +137,21 @@ everything ran on 15 cores of a busy machine, where the generators fell 97 ms be
 **A failure at that load** raises the worst second's p99 from about 600 ms to 749 and 764 ms for a killed node, and to 765–790 ms for a paused one. A third run with a kill had 930 ms, while the host withheld 55 s of CPU time. The goals
 are rises of 150 and 250 ms, so the kill is at or just above its goal. Our first runs showed almost no rise: they measured 15 s, and both faults fell outside that window. The nodes' memory at the start gave it away.
 
-**What is left**, in order: callers that resend without a limit [keep a node saturated](overload.md); a read's p99 has no margin, and is 32–36 ms at an eighth of the national peak; [holds and refunds](cost-of-a-transfer.md) cost almost
+**Larger loads** ran the same way on f5b52073. The first is an eighth of a national peak from a standing start: 125 million accounts, 96% across shards, 125,000 payments and 250,000 reads a second, a tenth of them singly.
+
+| Load | Figure | 34da23f | Now |
+| --- | --- | --- | --- |
+| An eighth of the national peak | Final a second | 21,900; 39,200; 50,900 | All, with no refusal |
+| | Final p99, ms (goal 750) | 50,627; 12,296; 12,198 | 622; 630; 649 |
+| | Balance read p99, ms (goal 25) | Over 11,000 | 25; 26; 26 |
+| | Cores of nodes and orderers (goal 6) | 19.8; 18.3; 15.6 | 5.7; 6.0; 6.2 |
+| 400,000 streamed on 64 shards for 20 s, 30% across them | Final p99, ms | 1,565; 1,648; 2,159 | 1,573; 2,046; 1,855 |
+| | Refused | 0; 0; 1.3% | 0; 0.5%; 0 |
+| | The nodes' CPU for a transfer, µs (goal 6) | 16.7; 16.8; 18.3 | 15.0; 16.2; 16.2 |
+
+The last row is far from the 7.4 µs that [the profiles](cost-of-a-transfer.md) gave on a few cores with sleeping provers. Here provers occupy every core and its sibling thread, there are 64 shards, and the gateway is included. We have not
+separated those causes. The two columns also differ in method: 34da23f's is the processes' whole CPU time over all transfers, start included, and ours the mean over the generator's run. So this load shows no clear gain. The new rules and the
+statement index took back part of what the tuning saved, and the provers set the latency in both.
+
+**What is left**, in order: callers that resend without a limit [keep a node saturated](overload.md); a streamed transfer on 64 shards costs over twice its goal; a read's p99 has no margin; [holds and refunds](cost-of-a-transfer.md) cost almost
 twice their goal; and a busy host still doubles the final p99, through the proofs.
