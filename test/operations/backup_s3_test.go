@@ -60,7 +60,7 @@ func TestRestoreFromS3(t *testing.T) {
 	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10})}
 	l.makePayments(t)
 	l.RunCommand(t, "backup", "--to", "s3://absent").RequireFailure(t, "s3://absent", "does not exist")
-	l.restoreAndContinue(t, location)
+	l.restoreAndContinue(t, location, false)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	l.RunCommand(t, "backup", "--to", location).RequireFailure(t, location, "signature")
 }

@@ -66,8 +66,9 @@ func (l *backedUpLedger) requireFirstOutcomes(t *testing.T) {
 	}
 }
 
-// restoreAndContinue replaces the cluster with one that is restored from a backup of its current height.
-func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string) {
+// restoreAndContinue replaces the cluster with one that is restored from a backup of its current height. If the
+// nodes upload to location, they may store some or all of the later blocks before the next backup does.
+func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string, hasUploader bool) {
 	t.Helper()
 	height := l.writeBackup(t, location).Height
 	expectedAccounts, old := l.exportAccounts(t, height), l.Cluster
@@ -87,8 +88,13 @@ func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string) {
 	l.requireFirstOutcomes(t)
 	l.makePayments(t)
 	l.RunCommand(t, "audit").RequireSuccess(t)
-	if summary := l.writeBackup(t, location); summary.NewBlockCount == 0 || summary.NewBlockCount != summary.Height-height {
-		t.Fatalf("the restored cluster's backup is %+v, expected only the blocks above height %d", summary, height)
+	chain, err := l.NewClient(t).GetChain(t.Context(), nil)
+	harness.RequireNoError(t, err)
+	paidHeight := chain.GetHeight()
+	summary := l.writeBackup(t, location)
+	laterCount := summary.Height - height
+	if paidHeight <= height || summary.Height < paidHeight || summary.NewBlockCount > laterCount || !hasUploader && summary.NewBlockCount != laterCount {
+		t.Fatalf("the restored cluster's backup is %+v, expected only the blocks above height %d, up to at least %d", summary, height, paidHeight)
 	}
 }
 
@@ -115,7 +121,7 @@ func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	})
 	l.makePayments(t)
 	l.RunCommand(t, "audit", "--archive", location).RequireSuccess(t)
-	l.restoreAndContinue(t, location)
+	l.restoreAndContinue(t, location, true)
 	// The ledger began after version 4, as its archived first block shows, so a reference with several Unicode forms needs no load.
 	if ids, err := l.NewClient(t).FindAccounts(t.Context(), "d", "abs\u00e9nt"); err != nil || !slices.Equal(ids, []uint64{4, 0}) {
 		t.Errorf("the imported references name the accounts %v with error %v, expected 4 and none", ids, err)
@@ -197,5 +203,5 @@ func TestArchiveFreesNodesAndKeepsIDs(t *testing.T) {
 	l.RunCommand(t, "audit").RequireSuccess(t)
 	l.RunCommand(t, "audit", "--archive", location).RequireSuccess(t)
 	l.RunCommand(t, "backup", "--to", t.TempDir(), "--verify").RequireSuccess(t)
-	l.restoreAndContinue(t, location)
+	l.restoreAndContinue(t, location, true)
 }
