@@ -37,3 +37,9 @@ The day's statement does show them, and an exact rule would need the leader to k
 - The model first expected `available` to give the whole room to ordinary credits. A forced credit that is ahead in the inbox takes room below `maxBalance`, so the ledger was right.
 - A rejected linked group can write three accounts for each unit of weight, while `maxAccountsPerWeight` is 2: a payer, a payee and an overflow account. The set
   of visited accounts has more than four slots for each unit, so it cannot fill.
+
+## Open: a daily sum above the model's
+
+Ten scenarios then ran on f5b52073, and nine had no violation. In the one with an import, changes of the UTC offset, faults, a seal and a restore, four accounts showed a `dailyDebits` above the model's, by a constant 3, 8, 68
+and 207, from height 644 to the end. No balance and no outcome differed. For the two accounts that we looked at, the model's sum had just begun a new day. Our guess is that the ledger and the model count different debits as late
+after a change of the offset. We do not know which of them is wrong. If it is the ledger, such an account can spend less than its limit on that day, and not more. There is no test yet.
