@@ -43,3 +43,8 @@ The day's statement does show them, and an exact rule would need the leader to k
 Ten scenarios then ran on f5b52073, and nine had no violation. In the one with an import, changes of the UTC offset, faults, a seal and a restore, four accounts showed a `dailyDebits` above the model's, by a constant 3, 8, 68
 and 207, from height 644 to the end. No balance and no outcome differed. For the two accounts that we looked at, the model's sum had just begun a new day. Our guess is that the ledger and the model count different debits as late
 after a change of the offset. We do not know which of them is wrong. If it is the ledger, such an account can spend less than its limit on that day, and not more. There is no test yet.
+
+## Open: three seeds report a drop under a tolerated fault
+
+Of 1,000 simulation seeds on the same code, 161, 233 and 800 fail `checkNothingDropped`, and no other check. In the two logs that we read, the leader did not change during the prover's fault. A later fault then crashed it, and the dropped operation's
+block came after the last adopted one. So the check probably blames the tolerated fault for a drop that the crash caused, which the promises allow. We have not confirmed that, or found why the call was still open then.
