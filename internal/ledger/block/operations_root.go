@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 )
 
 // The operations of a block are the leaves of a binary SHA-256 tree, in which a node without a
@@ -37,7 +37,7 @@ func ProveOperation(body *Body, position int) (root Hash, salt []byte, path []Ha
 	for ; len(level) > size; position /= 2 {
 		level = append(level, make([]byte, len(level)%(2*size))...)
 		path = append(path, Hash(level[(position^1)*size:]))
-		merkle.HashPairs(level, level)
+		batchhash.HashPairs(level, level)
 		level = level[:len(level)/2]
 	}
 	return extendHash(domainOperations, Hash{}, Hash(level), uint64(len(operations))), salt, path

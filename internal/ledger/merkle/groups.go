@@ -1,5 +1,7 @@
 package merkle
 
+import "github.com/pollard-pay/pollard/internal/platform/batchhash"
+
 const (
 	// groupLevel is the lowest level that a Tree stores. Each of its nodes covers one group of leaves.
 	groupLevel = 2
@@ -37,10 +39,10 @@ func (g *groupHasher) hashGroups(output []byte, source LeafSource) {
 	input := g.leaves
 	for level := range g.levels {
 		g.levels[level] = resize(g.levels[level], len(input)/2)
-		HashPairs(g.levels[level], input)
+		batchhash.HashPairs(g.levels[level], input)
 		input = g.levels[level]
 	}
-	HashPairs(output, input)
+	batchhash.HashPairs(output, input)
 }
 
 // appendSiblings appends the siblings at level, which is below groupLevel, of the multiproof for indexes, whose groups were

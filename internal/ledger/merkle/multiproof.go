@@ -3,6 +3,7 @@ package merkle
 import (
 	"fmt"
 
+	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 	"github.com/pollard-pay/pollard/internal/platform/freelist"
 )
 
@@ -33,7 +34,7 @@ func (p *Multiproof) ComputeRoot(readLeaves func(output []byte)) (Hash, error) {
 	r.reset(p.Indexes)
 	leaves := r.pairs[:len(p.Indexes)*LeafBytes]
 	readLeaves(leaves)
-	HashPairs(r.hashes, leaves)
+	batchhash.HashPairs(r.hashes, leaves)
 	siblings, nodeCount := p.Siblings, p.LeafCount
 	for level := range depth {
 		size := len(r.pairNodes(level, nodeCount)) * hashBytes

@@ -1,6 +1,10 @@
 package merkle
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/platform/batchhash"
+)
 
 // reducer hashes a sparse set of nodes up to the root, one batch per level. The siblings of a
 // multiproof are ordered by level from the leaves, and then by index.
@@ -48,7 +52,7 @@ func (r *reducer) hashLevel(siblings []byte) {
 	for position, gap := range r.gaps {
 		copyHash(getHash(r.pairs, gap), getHash(siblings, uint32(position)))
 	}
-	HashPairs(r.hashes, r.pairs[:len(r.indexes)*pairBytes])
+	batchhash.HashPairs(r.hashes, r.pairs[:len(r.indexes)*pairBytes])
 }
 
 func resize(buffer []byte, size int) []byte { return slices.Grow(buffer[:0], size)[:size] }

@@ -10,6 +10,8 @@ import (
 	"crypto/sha256"
 	"sync"
 	"sync/atomic"
+
+	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 )
 
 const (
@@ -18,11 +20,13 @@ const (
 	// MaxLeafCount limits the leaves of a tree.
 	MaxLeafCount = 1 << depth
 
-	depth = 31
+	hashBytes = sha256.Size
+	pairBytes = batchhash.PairBytes
+	depth     = 31
 	// chunkLevel is the level of the subtrees that NewTree hashes one at a time, within the processor's cache.
 	chunkLevel = 12
-	// chunkTopLevel is the highest level at which a chunk still fills a vector of HashPairs.
-	chunkTopLevel = chunkLevel - 4
+	// chunkTopLevel is the highest level at which a chunk still fills the lanes of batchhash.HashPairs.
+	chunkTopLevel = chunkLevel - 5
 )
 
 // Hash is a node of a tree.
@@ -112,7 +116,7 @@ func (t *Tree) hashLevels(fromLevel, toLevel, start, end int) {
 		children := t.levels[level][start>>level*hashBytes : countNodes(end, level)*hashBytes]
 		parents := t.levels[level+1][start>>(level+1)*hashBytes:]
 		pairedBytes := len(children) / pairBytes * pairBytes
-		HashPairs(parents, children[:pairedBytes])
+		batchhash.HashPairs(parents, children[:pairedBytes])
 		if pairedBytes < len(children) {
 			last := Hash(children[pairedBytes:])
 			*(*Hash)(parents[pairedBytes/2:]) = sha256.Sum256(append(last[:], emptyHashes[level][:]...))

@@ -1,23 +1,24 @@
 package merkle
 
 import (
+	"math"
 	"slices"
 
+	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 	"github.com/pollard-pay/pollard/internal/platform/freelist"
 	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 // BatchSize is the number of groups, or of nodes of a level, that an update takes at a time. Their inputs stay in the
 // processor's first cache, and the next batch is loaded while one is hashed.
-const BatchSize = 16
+const BatchSize = batchhash.PairLaneCount
 
 // updater holds the buffers of one update.
 type updater struct {
-	// indexes has the changed nodes of the current level, ascending, and hashes their new values.
-	indexes []uint32
-	hashes  []Hash
-	groups  groupHasher
-	pairs   [BatchSize * pairBytes]byte
+	// indexes has the changed nodes of the current level, ascending, and parents those of the next.
+	indexes, parents []uint32
+	groups           groupHasher
+	groupHashes      [BatchSize * hashBytes]byte
 
 	// siblings grows only if needsProof is set. groupSiblings has those of the levels below groupLevel until all are known.
 	needsProof    bool
@@ -49,88 +50,108 @@ func (t *Tree) rehashLeaves(source LeafSource, indexes []uint32, siblings []byte
 	u := updaters.Get()
 	defer updaters.Put(u)
 	u.needsProof, u.siblings = needsProof, siblings
-	u.hashGroups(source, indexes, t.leafCount)
+	previousLeafCount := t.leafCount
 	t.leafCount = source.LeafCount()
+	t.growLevels(max(t.leafCount, int(indexes[len(indexes)-1])+1))
+	u.hashGroups(t.levels[groupLevel], source, indexes, previousLeafCount)
 	for level := groupLevel; level < depth; level++ {
-		previousCount := uint32(len(t.levels[level]) / hashBytes)
-		if size := int(u.indexes[len(u.indexes)-1]+1) * hashBytes; size > len(t.levels[level]) {
-			t.levels[level] = GrowArray(t.levels[level], size)
-		}
-		u.hashLevel(t.levels[level], previousCount, &emptyHashes[level])
+		u.hashLevel(t.levels[level+1], t.levels[level], uint32(countNodes(previousLeafCount, level)))
 	}
-	t.levels[depth] = append(t.levels[depth][:0], u.hashes[0][:]...)
 	siblings, u.siblings = u.siblings, nil
 	return siblings
 }
 
-// hashGroups makes the groups of the leaves at indexes the changed nodes. leafCount is Multiproof.LeafCount.
-func (u *updater) hashGroups(source LeafSource, indexes []uint32, leafCount int) {
-	u.indexes, u.hashes = u.indexes[:0], slices.Grow(u.hashes[:0], len(indexes))
-	for len(indexes) > 0 {
+// growLevels makes room for the nodes above leafCount leaves. A level with an odd number of them gets an empty one, so that
+// every parent has both of its children in the array.
+func (t *Tree) growLevels(leafCount int) {
+	for level := groupLevel; level <= depth; level++ {
+		count := countNodes(leafCount, level)
+		if size := (count + count%2) * hashBytes; size > len(t.levels[level]) {
+			t.levels[level] = GrowArray(t.levels[level], size)
+		}
+		if count%2 == 1 {
+			*getHash(t.levels[level], uint32(count)) = emptyHashes[level]
+		}
+	}
+}
+
+// setAncestors returns the distinct ancestors of the ascending indexes at a distance of levelCount, in the memory of buffer.
+func setAncestors(buffer, indexes []uint32, levelCount int) []uint32 {
+	ancestors, count, previous := slices.Grow(buffer[:0], len(indexes))[:len(indexes)], 0, uint32(math.MaxUint32)
+	for _, index := range indexes {
+		ancestor := index >> (levelCount & 31)
+		ancestors[count] = ancestor
+		if ancestor != previous {
+			count++
+		}
+		previous = ancestor
+	}
+	return ancestors[:count]
+}
+
+// getBatch returns the BatchSize indexes from first on, or as many as there are.
+func getBatch(indexes []uint32, first int) []uint32 {
+	return indexes[min(first, len(indexes)):min(first+BatchSize, len(indexes))]
+}
+
+// hashGroups stores the hashes of the groups of leaves in nodes, and makes them the changed nodes. leafCount is Multiproof.LeafCount.
+func (u *updater) hashGroups(nodes []byte, source LeafSource, leaves []uint32, leafCount int) {
+	u.indexes = setAncestors(u.indexes, leaves, groupLevel)
+	for batch := range slices.Chunk(u.indexes, BatchSize) {
+		prefetch.Elements(nodes, hashBytes, batch)
 		u.groups.indexes = u.groups.indexes[:0]
-		count := 0
-		for ; count < len(indexes); count++ {
-			if group := indexes[count] / GroupSize; count == 0 || group != indexes[count-1]/GroupSize {
-				if len(u.groups.indexes) == BatchSize*GroupSize {
-					break
-				}
-				u.groups.addGroup(group)
-				u.indexes = append(u.indexes, group)
+		for _, group := range batch {
+			u.groups.addGroup(group)
+		}
+		u.groups.hashGroups(u.groupHashes[:], source)
+		for position, group := range batch {
+			copyHash(getHash(nodes, group), getHash(u.groupHashes[:], uint32(position)))
+		}
+		if u.needsProof {
+			count, _ := slices.BinarySearch(leaves[:min(len(leaves), BatchSize*GroupSize)], (batch[len(batch)-1]+1)*GroupSize)
+			for level := range groupLevel {
+				u.groupSiblings[level] = u.groups.appendSiblings(u.groupSiblings[level], level, leaves[:count], leafCount)
 			}
+			leaves = leaves[count:]
 		}
-		u.groups.hashGroups(u.pairs[:], source)
-		for position := range uint32(len(u.groups.indexes) / GroupSize) {
-			u.hashes = append(u.hashes, *getHash(u.pairs[:], position))
-		}
-		for level := 0; level < groupLevel && u.needsProof; level++ {
-			u.groupSiblings[level] = u.groups.appendSiblings(u.groupSiblings[level], level, indexes[:count], leafCount)
-		}
-		indexes = indexes[count:]
 	}
 	for level, siblings := range u.groupSiblings {
 		u.siblings, u.groupSiblings[level] = append(u.siblings, siblings...), siblings[:0]
 	}
 }
 
-// hashLevel stores the changed nodes in nodes, and replaces them with their parents. Before the update, the level had
-// previousCount nodes, after which each was empty.
-func (u *updater) hashLevel(nodes []byte, previousCount uint32, empty *Hash) {
-	indexes, hashes, parentCount := u.indexes, u.hashes, 0
-	for position := 0; position < len(indexes); {
+// hashLevel stores the parents of the changed nodes of children, and makes them the changed nodes. Before the update, there
+// were previousCount children.
+func (u *updater) hashLevel(parents, children []byte, previousCount uint32) {
+	u.parents = setAncestors(u.parents, u.indexes, 1)
+	changed := u.indexes
+	for first := 0; first < len(u.parents); first += BatchSize {
+		batch := getBatch(u.parents, first)
+		// A node shares its cache line with its sibling, which the next level needs.
+		prefetch.Elements(parents, hashBytes, batch)
+		batchhash.HashPairsAt(parents, children, batch)
 		if u.needsProof {
-			u.siblings = slices.Grow(u.siblings, BatchSize*hashBytes)
-		}
-		firstParent := parentCount
-		for ; position < len(indexes) && parentCount < firstParent+BatchSize; position++ {
-			index, sibling := indexes[position], empty
-			own := &hashes[position]
-			switch {
-			case position+1 < len(indexes) && indexes[position+1] == index^1:
-				position++
-				sibling = &hashes[position]
-				copyHash(getHash(nodes, index^1), sibling)
-			case index^1 < previousCount:
-				sibling = getHash(nodes, index^1)
-				if u.needsProof {
-					u.siblings = u.siblings[:len(u.siblings)+hashBytes]
-					copyHash((*Hash)(u.siblings[len(u.siblings)-hashBytes:]), sibling)
-				}
-			}
-			slot := 2*uint32(parentCount-firstParent) + index&1
-			copyHash(getHash(nodes, index), own)
-			copyHash(getHash(u.pairs[:], slot), own)
-			copyHash(getHash(u.pairs[:], slot^1), sibling)
-			indexes[parentCount] = index / 2
-			parentCount++
-		}
-		// A node shares its cache line with its sibling.
-		prefetch.Elements(nodes, hashBytes, indexes[position:min(position+BatchSize+BatchSize/2, len(indexes))])
-		HashPairs(u.pairs[:], u.pairs[:(parentCount-firstParent)*pairBytes])
-		for parent := firstParent; parent < parentCount; parent++ {
-			copyHash(&hashes[parent], getHash(u.pairs[:], uint32(parent-firstParent)))
+			changed = u.appendSiblings(children, changed, len(batch), previousCount)
 		}
 	}
-	u.indexes, u.hashes = indexes[:parentCount], hashes[:parentCount]
+	u.indexes, u.parents = u.parents, u.indexes
+}
+
+// appendSiblings appends the unchanged siblings of the first of changed, which have parentCount parents, and returns the others.
+func (u *updater) appendSiblings(nodes []byte, changed []uint32, parentCount int, previousCount uint32) []uint32 {
+	siblings := slices.Grow(u.siblings, parentCount*hashBytes)
+	for range parentCount {
+		sibling := changed[0] ^ 1
+		changed = changed[1:]
+		if len(changed) > 0 && changed[0] == sibling {
+			changed = changed[1:]
+		} else if sibling < previousCount {
+			siblings = siblings[:len(siblings)+hashBytes]
+			copyHash((*Hash)(siblings[len(siblings)-hashBytes:]), getHash(nodes, sibling))
+		}
+	}
+	u.siblings = siblings
+	return changed
 }
 
 // copyHash copies in halves, since the compiler calls memmove for larger arrays that may overlap.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
 
@@ -107,7 +108,7 @@ func (h *longHasher) addRecord(long []byte, output *merkle.Hash) {
 }
 
 func (h *longHasher) hashBatch() {
-	merkle.HashPairs(h.messages[:], h.messages[:h.count*merkle.LeafBytes])
+	batchhash.HashPairs(h.messages[:], h.messages[:h.count*merkle.LeafBytes])
 	for position, output := range h.outputs[:h.count] {
 		*output = merkle.Hash(h.messages[position*len(output):])
 	}

@@ -76,6 +76,15 @@ func (a *recordArray) getRecordAt(position int) []byte {
 	return a.records[position*a.recordBytes:][:a.recordBytes]
 }
 
+// copyRecord is copy, without a call for an account's record.
+func copyRecord(destination, record []byte) {
+	if len(record) == accountBytes {
+		*(*[accountBytes]byte)(destination) = [accountBytes]byte(record)
+	} else {
+		copy(destination, record)
+	}
+}
+
 // accessRecord returns the record at index for reading or writing, until the next call. The index just
 // past the end appends a zero record.
 func (a *recordArray) accessRecord(index uint32) []byte {
@@ -110,7 +119,7 @@ func (a *recordArray) LeafCount() int { return len(a.records) / a.recordBytes }
 func (a *recordArray) ReadLeaves(output []byte, indexes []uint32) {
 	clear(output)
 	for position, index := range listExistingIndexes(indexes, a.LeafCount()) {
-		copy(output[position*merkle.LeafBytes:], a.getRecordAt(int(index)))
+		copyRecord(output[position*merkle.LeafBytes:], a.getRecordAt(int(index)))
 	}
 	a.writeSalts(output, indexes, a.LeafCount())
 	a.hashLongLeaves(output[:len(indexes)*merkle.LeafBytes])
@@ -120,7 +129,7 @@ func (a *recordArray) ReadLeaves(output []byte, indexes []uint32) {
 func (a *recordArray) buildPartialLeaves(output []byte, indexes []uint32, leafCount int) {
 	clear(output)
 	for position := range indexes {
-		copy(output[position*merkle.LeafBytes:], a.getRecordAt(position))
+		copyRecord(output[position*merkle.LeafBytes:], a.getRecordAt(position))
 	}
 	a.writeSalts(output, indexes, leafCount)
 	a.hashLongLeaves(output[:len(indexes)*merkle.LeafBytes])

@@ -171,7 +171,7 @@ func (c *recordChanges) ReadLeaves(output []byte, indexes []uint32) {
 		for uint32(keys[0]>>32)/merkle.GroupSize < index/merkle.GroupSize {
 			keys = keys[1:]
 		}
-		copy(output[position*merkle.LeafBytes:], c.getGroupRecord(int(uint32(keys[0])), index))
+		copyRecord(output[position*merkle.LeafBytes:], c.getGroupRecord(int(uint32(keys[0])), index))
 	}
 	c.prefetchGroups(keys)
 	c.writeSalts(output, indexes, c.leafCount)

@@ -2,12 +2,11 @@ package state
 
 import (
 	"crypto/aes"
-	"crypto/cipher"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/batchaes"
 )
 
 // saltBytes is the size of the salt that follows the record in its leaf.
@@ -33,28 +32,16 @@ func ParseSaltKey(encoded []byte) (SaltKey, error) {
 
 // saltGenerator derives the salts of one array. It is safe for concurrent use.
 type saltGenerator struct {
-	cipher cipher.Block
+	cipher *batchaes.Cipher
 	// domain has the array's domain above the shard.
 	domain uint64
 }
 
 func newSaltGenerator(key SaltKey, arrayDomain int, shard block.ShardID) *saltGenerator {
-	blockCipher, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(fmt.Sprintf("salt key of %d bytes: %v", len(key), err))
-	}
-	return &saltGenerator{cipher: blockCipher, domain: uint64(arrayDomain)<<32 | uint64(shard)}
+	return &saltGenerator{cipher: batchaes.NewCipher(key), domain: uint64(arrayDomain)<<32 | uint64(shard)}
 }
 
 // writeSalts puts AES(key, domain ‖ index) at offset into the leaf of each of indexes.
 func (g *saltGenerator) writeSalts(leaves []byte, offset int, indexes []uint32) {
-	getSalt := func(position int) []byte { return leaves[position*merkle.LeafBytes+offset:][:saltBytes] }
-	for position, index := range indexes {
-		binary.LittleEndian.PutUint64(getSalt(position), g.domain)
-		binary.LittleEndian.PutUint64(getSalt(position)[8:], uint64(index))
-	}
-	// In a single loop, each 16-byte load would stall on the two 8-byte stores before it.
-	for position := range indexes {
-		g.cipher.Encrypt(getSalt(position), getSalt(position))
-	}
+	g.cipher.EncryptIndexes(leaves[min(offset, len(leaves)):], merkle.LeafBytes, g.domain, indexes)
 }

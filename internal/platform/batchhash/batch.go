@@ -1,5 +1,5 @@
-// Package batchhash computes the SHA-256 hashes of many short messages, 16 at a time on a processor with AVX-512.
-// See journal/cost-of-a-transfer.md.
+// Package batchhash computes the SHA-256 hashes of many short messages, 16 or 32 at a time on a processor with AVX-512.
+// See journal/cost-of-a-transfer.md and journal/cost-inside-a-shard.md.
 package batchhash
 
 import (

@@ -7,3 +7,5 @@ const hasKernel = false
 func hashLanes(*digestRows, *[laneCount][laneBytes]byte, int) {
 	panic("hashLanes requires hasKernel")
 }
+
+func hashPairLanes(_, _ []byte, _ *[PairLaneCount]uint32) { panic("hashPairLanes requires hasKernel") }
