@@ -32,6 +32,9 @@ const (
 	KindOverflow        = pollardv1.Kind_KIND_OVERFLOW
 	KindReleaseOverflow = pollardv1.Kind_KIND_RELEASE_OVERFLOW
 	KindReturnOverflow  = pollardv1.Kind_KIND_RETURN_OVERFLOW
+
+	KindEscrow       = pollardv1.Kind_KIND_ESCROW
+	KindReturnEscrow = pollardv1.Kind_KIND_RETURN_ESCROW
 )
 
 // Transfer is a request to move or reserve money. With only From, To and Amount it is a plain payment;
@@ -58,8 +61,8 @@ type Transfer struct {
 	Counterparty uint64
 	// Refunder is the one payee among Credits that may refund the whole payment. The others may then refund nothing.
 	Refunder uint64
-	// Linked makes this transfer and the next one of its batch succeed together or both be rejected. The payers
-	// of such a group, of up to 64 transfers, must share a shard.
+	// Linked makes this transfer and the next one of its batch succeed together or both be rejected. A group has up to 64
+	// transfers. One whose payer is on another shard than the first payer must be a transfer or a split.
 	Linked bool
 	// Force debits past a freeze, a closure, the limits and a zero balance. It needs the account_control scope.
 	Force bool

@@ -73,6 +73,7 @@ func (e *lineEncoder) addEventObject(event *pollardv1.TransferEvent, orderedAt, 
 	e.addFlag("linked", transfer.GetLinked())
 	e.addFlag("force", transfer.GetForce())
 	e.addNonzeroNumber("counterparty", transfer.GetCounterparty())
+	e.addNonzeroNumber("escrow_account", event.GetEscrowAccount())
 	if event.GetLimits() != nil {
 		e.addChangedLimits(event.GetLimits().ProtoReflect())
 	}
@@ -110,6 +111,7 @@ func (e *lineEncoder) addOperationText(event *pollardv1.TransferEvent, limits pr
 	e.addOptionalNumber("account_code", event.AccountCode)
 	e.addOptionalNumber("cause", event.Cause)
 	e.addNonzeroNumber("counterparty", transfer.GetCounterparty())
+	e.addNonzeroNumber("escrow_account", event.GetEscrowAccount())
 	if limits.IsValid() {
 		e.addChangedLimits(limits)
 	}

@@ -127,12 +127,12 @@ func listOptionalFields(operation *block.Operation) (fields []namedValue) {
 	addIf(details.Target.From != 0 && !namesPayment, "hold_id", details.Target.ID.String())
 	addIf(namesPayment, "payment_id", details.Target.ID.String())
 	addIf(details.Refunder != 0, "refunder", details.Refunder)
-	addIf(details.Link.HasNext(), "linked", true)
+	addIf(details.Link.HasNext() || details.LinksNext, "linked", true)
 	addIf(details.Force, "force", true)
 	addIf(details.Limits.SetsOverdraft, "overdraft_limit", details.Limits.Overdraft)
 	details.VisitFields(func(name string, value any) {
 		_, isLimit := value.(block.Limit)
-		addIf(!isLimit, name, value)
+		addIf(!isLimit && name != "stage" && name != "links_next", name, value)
 	})
 	return appendLimitFields(fields, details.GetLimitChanges())
 }

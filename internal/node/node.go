@@ -27,6 +27,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
 	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
 	"github.com/pollard-pay/pollard/internal/shard/deadnodes"
+	"github.com/pollard-pay/pollard/internal/shard/linking"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/replica"
 	"github.com/pollard-pay/pollard/internal/shard/router"
@@ -82,6 +83,7 @@ type Node struct {
 	// hosts and routes have one element per shard.
 	hosts        []*host
 	routes       []route
+	linking      linking.Routes
 	routingLoops []*routingLoop
 	routingPacer *submissionPacer
 

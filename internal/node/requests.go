@@ -12,6 +12,11 @@ import (
 // them afterwards. deliver is called concurrently, possibly before Submit returns, and must not keep its
 // argument. Each operation gets exactly one update with Last set, within options.Timeout.
 func (n *Node) Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
+	n.linking.Submit(operations, options, deliver)
+}
+
+// routeOperations is linking.Routes.Route.
+func (n *Node) routeOperations(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
 	now, mayWait := n.loop.Now(), isPaced(len(operations), options.Wait)
 	if mayWait {
 		deliver = n.routingPacer.trackCall(len(operations), deliver)
@@ -29,7 +34,12 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 
 // Lookup calls done with one receipt for each lookup, in order. There must be from 1 to router.MaxBatchSize, all of one shard.
 func (n *Node) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
-	target := n.routes[lookups[0].Key.From.Shard(len(n.routes))]
+	n.linking.Lookup(lookups, options, done)
+}
+
+// lookUpIn is linking.Routes.LookUpIn.
+func (n *Node) lookUpIn(shard block.ShardID, lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
+	target := n.routes[shard]
 	target.loop.PostShort(func() { target.router.Lookup(lookups, options, done) })
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/fairqueue"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
+	"github.com/pollard-pay/pollard/internal/shard/linking"
 	"github.com/pollard-pay/pollard/internal/shard/router"
 )
 
@@ -68,6 +69,7 @@ func (n *Node) createRoutes() {
 		})
 		loop.routers, n.routes = append(loop.routers, created), append(n.routes, route{loop, created})
 	}
+	n.linking = linking.Routes{ShardCount: len(n.routes), GetTime: n.loop.Now, Route: n.routeOperations, LookUpIn: n.lookUpIn}
 }
 
 func (l *routingLoop) applyUpdate(update *client.Update) bool {

@@ -16,13 +16,19 @@ func (g *generator) drawGroup() []*block.Operation {
 	}
 	var members []*block.Operation
 	var group []block.Operation
+	maySpanShards := g.hasVersion5() && g.DrawBool(0.6)
 	for size := 2 + g.Random.IntN(3); len(members) < size; {
 		// A draw that is not used becomes a target that never existed.
 		member := g.drawNewOperation()
-		if member.Kind <= block.KindRefund && block.ValidateGroup(append(group, *member), g.shardCount) == nil {
-			members, group = append(members, member), append(group, *member)
+		extended := append(group, *member)
+		if member.Kind <= block.KindRefund && block.ValidateGroup(extended, g.shardCount) == nil && (maySpanShards || !block.HasRemoteMember(extended, g.shardCount)) {
+			members, group = append(members, member), extended
 		}
 	}
+	return g.linkMembers(members...)
+}
+
+func (g *generator) linkMembers(members ...*block.Operation) []*block.Operation {
 	for index, member := range members {
 		member.Details = new(*member.GetDetails())
 		member.Details.Link = block.Link{Index: uint8(index), Count: uint8(len(members))}
@@ -49,13 +55,14 @@ func (m *model) applyPosition(entry *block.Entry, operations []block.Operation, 
 	}
 	members, first := m.groups[operation.Key()], position-int(link.Index)
 	recorded := operations[max(first, 0):min(first+len(members), len(operations))]
-	switch isWhole := slices.EqualFunc(members, recorded, func(a *block.Operation, b block.Operation) bool { return a.IsSameRequest(&b) }); {
+	switch isWhole := slices.EqualFunc(members, recorded, func(a *block.Operation, b block.Operation) bool { return a.IsSameRequest(getRequest(&b)) }); {
 	case isWhole && link.Index == 0:
 		return m.applyGroup(entry, recorded)
 	case isWhole:
 		return nil
 	case operation.Result != block.ResultLinkedOperationFailed:
 		return fmt.Errorf("a member has result %s outside its group", operation.Result)
+	case m.hasRemoteMember(members) && slices.ContainsFunc(members, m.mayBeRefused):
 	case !slices.ContainsFunc(members, func(member *block.Operation) bool { return m.records[member.Key()] != nil }):
 		return errors.New("a member is rejected alone, although no ID of its group has ended")
 	}

@@ -137,7 +137,10 @@ func (s *simulation) checkHistory() error {
 		if err := reference.checkAttempt(current, siblings); err != nil {
 			return err
 		}
-		if ordered := reference.records[key]; ordered != nil && current == siblings[0] {
+		for _, ordered := range []*record{reference.escrows[key], reference.records[key]} {
+			if ordered == nil || ordered.isDeadlineRecord() || current != siblings[0] {
+				continue
+			}
 			if err := reference.checkCause(ordered, siblings); err != nil {
 				return err
 			}
@@ -153,7 +156,7 @@ func (s *simulation) checkHistory() error {
 
 func (s *simulation) replayChain() (*model, error) {
 	reference, previous := newModel(s.shardCount, s.listGenesisAccounts()), &block.Entry{ChainHash: s.chainID}
-	reference.groups = s.generator.groups
+	reference.groups, reference.attemptsByKey = s.generator.groups, s.attemptsByKey
 	for height := block.Height(1); height <= max(s.observeNodes(), block.Height(len(s.entries))); height++ {
 		entry := s.entries[height]
 		if entry == nil {
@@ -172,6 +175,9 @@ func (s *simulation) replayChain() (*model, error) {
 		for index := range body.Operations {
 			operation := &body.Operations[index]
 			s.coverage["ordered: "+operation.Kind.String()+" "+operation.Result.String()]++
+			if stage := operation.GetStage(); stage != block.StageNone {
+				s.coverage[fmt.Sprintf("ordered in stage %d: %s %s", stage, operation.Kind, operation.Result)]++
+			}
 			if operation.Kind.HasID() && s.attemptsByKey[operation.Key()] == nil {
 				return nil, fmt.Errorf("no client submitted %s at height %d", describeOperation(operation), height)
 			}

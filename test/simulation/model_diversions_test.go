@@ -25,7 +25,12 @@ func (m *model) getShardTime(id block.AccountID) block.Timestamp {
 }
 
 func (m *model) getIncomingRoom(id block.AccountID) uint64 {
-	room, account := m.getRoom(id, creditLimits, m.getShardTime(id)), m.accounts[id]
+	return m.getRoomWithin(id, creditLimits)
+}
+
+// getRoomWithin applies the maximum balance, and the limits of kinds.
+func (m *model) getRoomWithin(id block.AccountID, kinds []block.LimitKind) uint64 {
+	room, account := m.getRoom(id, kinds, m.getShardTime(id)), m.accounts[id]
 	if limit := m.getLimits(id)[block.MaxBalanceLimit].GetOptionalAmount(); limit != nil {
 		room = min(room, uint64(max(int64(*limit+account.incoming)-account.balance, 0)))
 	}
@@ -45,7 +50,13 @@ func (m *model) keepAmount(id block.AccountID, amount uint64, isForced bool) (ex
 }
 
 func (m *model) keepCredit(credit block.Credit) (excess uint64) {
-	return m.keepAmount(credit.To, credit.Amount, credit.GetDetails().Fields.IsForced)
+	if credit.Kind != block.KindReturnEscrow {
+		return m.keepAmount(credit.To, credit.Amount, credit.GetDetails().Fields.IsForced)
+	}
+	excess = credit.Amount - min(credit.Amount, m.getRoomWithin(credit.To, nil))
+	m.keepAmount(credit.To, credit.Amount, true)
+	m.updateAccount(credit.To, func(payer *modelAccount) { payer.balance -= int64(excess) })
+	return excess
 }
 
 func (m *model) getOverflowAccount(id block.AccountID) block.AccountID {
@@ -55,6 +66,11 @@ func (m *model) getOverflowAccount(id block.AccountID) block.AccountID {
 // receiveCredit is keepCredit, and diverts the excess.
 func (m *model) receiveCredit(credit block.Credit) {
 	m.addRefundable(credit)
+	if credit.Kind == block.KindEscrow {
+		m.escrows[credit.Key()].isConsumed = true
+	} else if credit.Kind == block.KindReturnEscrow {
+		m.releaseDebit(m.escrows[block.Key{From: credit.To, ID: credit.ID}], nil)
+	}
 	excess := m.keepCredit(credit)
 	if excess == 0 {
 		return
@@ -63,7 +79,7 @@ func (m *model) receiveCredit(credit block.Credit) {
 	m.updateAccount(overflow, func(account *modelAccount) { account.balance += int64(excess) })
 	m.diverted[diverted] = modelDiversion{
 		amount:       m.diverted[diverted].amount + excess,
-		isReturnable: credit.Kind != block.KindReturnOverflow && (!details.HasRefunder || details.RefundableAmount > 0),
+		isReturnable: credit.Kind != block.KindReturnOverflow && credit.Kind != block.KindReturnEscrow && (!details.HasRefunder || details.RefundableAmount > 0),
 	}
 	if _, isRefundable := m.refundable[diverted]; isRefundable {
 		m.refundable[diverted] -= excess
@@ -80,7 +96,7 @@ func (m *model) checkDiversion(height block.Height, recorded *block.Operation) e
 		return fmt.Errorf("the block has %s, expected the diversions %+v", describeOperation(recorded), m.unrecorded)
 	}
 	m.unrecorded = m.unrecorded[1:]
-	m.addLines(height, recorded, block.Leg{To: recorded.To, Amount: recorded.Amount}, block.Labels{})
+	m.addLines(height, recorded.From, &block.Credit{From: recorded.From, To: recorded.To, Amount: recorded.Amount})
 	return nil
 }
 

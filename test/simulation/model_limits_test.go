@@ -104,12 +104,13 @@ func (m *model) countAmount(id block.AccountID, kinds []block.LimitKind, now blo
 }
 
 func (m *model) countDebit(entry *block.Entry, operation *block.Operation) {
-	if !slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind) || operation.GetDetails().Force {
+	if !slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind) || operation.GetDetails().Force ||
+		operation.GetStage() == block.StagePayout {
 		return
 	}
 	counted := m.countAmount(operation.From, debitLimits, entry.Header.Timestamp, operation.Amount)
 	if entry.Header.Format >= block.Format5 {
-		m.records[operation.Key()].counted = counted
+		m.getFirstRecord(operation.Key()).counted = counted
 	}
 	history := m.debitHistories[operation.From]
 	history.debits = append(slices.Clip(history.debits), countedDebit{entry.Header.Timestamp, entry.Timestamp, operation.Amount})

@@ -31,6 +31,9 @@ type model struct {
 	unrecorded []block.Operation
 	// groups has the members of each linked operation's group.
 	groups map[block.Key][]*block.Operation
+	// escrows is described in model_escrows_test.go.
+	escrows       map[block.Key]*record
+	attemptsByKey map[block.Key][]*attempt
 }
 
 // modelAccount is what a read shows. balance includes incoming and held, and is negative for a debt.
@@ -80,7 +83,9 @@ type record struct {
 	holdEndHeight block.Height
 	// creditFields is the result of inheritLabels for a successful operation.
 	creditFields block.Fields
-	// counted, for a hold, has the debitHistory.restarts of the counters that it has raised.
+	// isConsumed is set once the coordinator has an escrow.
+	isConsumed bool
+	// counted, for a hold or an escrow, has the debitHistory.restarts of the counters that it has raised.
 	counted map[block.LimitKind]int
 }
 
@@ -89,6 +94,7 @@ func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 		shardCount: shardCount, accounts: maps.Clone(genesis),
 		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
 		statements: map[block.AccountID][]statementLine{}, debitHistories: map[block.AccountID]debitHistory{}, diverted: map[payment]modelDiversion{},
+		escrows: map[block.Key]*record{},
 	}
 	for _, account := range genesis {
 		m.supply += account.balance
@@ -96,6 +102,7 @@ func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 	for shard := range block.ShardID(shardCount) {
 		for asset := range secondAsset + 1 {
 			m.accounts[block.NewOverflowAccountID(shard, asset, shardCount)] = modelAccount{exists: true, treasury: true, asset: asset}
+			m.accounts[block.NewEscrowAccountID(shard, asset, shardCount)] = modelAccount{exists: true, treasury: true, asset: asset}
 		}
 	}
 	m.appendState()
@@ -140,6 +147,10 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 		}
 		if position < len(body.Operations) && body.Operations[position].Kind == block.KindOverflow {
 			if err := m.checkDiversion(entry.Height, &body.Operations[position]); err != nil {
+				return err
+			}
+		} else if position < len(body.Operations) && body.Operations[position].Kind == block.KindReturnEscrow {
+			if err := m.applyReturn(entry, &body.Operations[position]); err != nil {
 				return err
 			}
 		} else if position < len(body.Operations) {
@@ -202,19 +213,31 @@ func (m *model) addRefundable(credit block.Credit) {
 }
 
 func (m *model) addRecord(entry *block.Entry, operation *block.Operation) (*record, error) {
-	current := &record{operation: operation, entry: entry, sequence: len(m.records)}
-	if operation.Kind != block.KindExpireHold {
-		if earlier := m.records[operation.Key()]; earlier != nil {
-			return nil, fmt.Errorf("its key was already used at height %d", earlier.entry.Height)
-		}
+	current := &record{operation: operation, entry: entry, sequence: len(m.records) + len(m.escrows)}
+	earlier, isPayout := m.getFirstRecord(operation.Key()), operation.GetStage() == block.StagePayout
+	if isPayout {
+		earlier = m.records[operation.Key()]
+	}
+	switch err := m.checkStage(entry, operation); {
+	case err != nil:
+		return nil, err
+	case operation.Kind == block.KindExpireHold:
+	case earlier != nil:
+		return nil, fmt.Errorf("its key was already used at height %d", earlier.entry.Height)
+	case operation.HasFundedEscrow():
+		m.escrows[operation.Key()] = current
+	default:
 		m.records[operation.Key()] = current
+	}
+	if isPayout && operation.Result != block.ResultOK {
+		m.expectReturn(operation.Key())
 	}
 	return current, nil
 }
 
 func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) error {
 	shard := &m.shards[entry.Header.Shard]
-	if operation.Kind != block.KindCreateAccount && (!m.accounts[operation.From].exists || m.getShard(operation.From) != shard) {
+	if operation.Kind != block.KindCreateAccount && (!m.accounts[operation.From].exists || m.getShard(operation.GetDebitedAccount()) != shard) {
 		return fmt.Errorf("payer is not an account of shard %d", entry.Header.Shard)
 	}
 	current, err := m.addRecord(entry, operation)
@@ -251,8 +274,12 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 		rejectIf(m.hasForeignPayee(operation), block.ResultAssetMismatch)
 		// checkAsOfHeight checks that the account is unknown.
 		rejectIf(operation.GetDetails().Resolved.UnknownPayee != 0, block.ResultUnknownPayee)
-		rejectIf(operation.GetDetails().Force && payee.closed && m.getShard(operation.To) == m.getShard(operation.From) &&
+		rejectIf(operation.GetDetails().Force && payee.closed && m.getShard(operation.To) == m.getShard(operation.GetDebitedAccount()) &&
 			int64(operation.Amount) > int64(payee.incoming)-payee.balance, block.ResultExcessRepayment)
+	}
+	if operation.GetStage() == block.StagePayout {
+		rejectIf(entry.Header.Timestamp >= m.escrows[operation.Key()].getDeadline(), block.ResultExpired)
+		return reasons
 	}
 	switch operation.Kind {
 	case block.KindRefund:
@@ -312,6 +339,10 @@ func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) b
 func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) error {
 	details := operation.GetDetails()
 	m.countDebit(entry, operation)
+	if details.Stage == block.StageEscrow {
+		m.sendCredit(entry.Height, operation.From, m.newEscrowCredit(m.escrows[operation.Key()]))
+		return nil
+	}
 	legs := details.Legs
 	switch operation.Kind {
 	case block.KindTransfer, block.KindRefund:
@@ -357,29 +388,33 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 }
 
 // addLines adds a move of money to both statements.
-func (m *model) addLines(height block.Height, operation *block.Operation, leg block.Leg, labels block.Labels) {
+func (m *model) addLines(height block.Height, debited block.AccountID, credit *block.Credit) {
 	addLine := func(id, counterparty block.AccountID, amount int64) {
 		balance := m.states[0][id].balance
 		if lines := m.statements[id]; len(lines) > 0 {
 			balance = lines[len(lines)-1].balance
 		}
-		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, balance + amount, labels})
+		m.statements[id] = append(m.statements[id], statementLine{height, credit.ID, counterparty, amount, balance + amount, credit.GetLabels()})
 	}
-	addLine(operation.From, leg.To, -int64(leg.Amount))
-	addLine(leg.To, operation.From, int64(leg.Amount))
+	addLine(debited, credit.To, -int64(credit.Amount))
+	addLine(credit.To, credit.From, int64(credit.Amount))
 }
 
 func (m *model) moveMoney(entry *block.Entry, operation *block.Operation, leg block.Leg) {
-	height, destination, credit := entry.Height, m.getShard(leg.To), m.newCredit(operation, leg, entry.Header.Format)
-	m.addLines(height, operation, leg, credit.GetLabels())
-	m.updateAccount(operation.From, func(payer *modelAccount) { payer.balance -= int64(leg.Amount) })
-	m.updateAccount(leg.To, func(payee *modelAccount) {
-		payee.balance, payee.incoming = payee.balance+int64(leg.Amount), payee.incoming+leg.Amount
-	})
 	if operation.Kind == block.KindRefund {
 		m.refundable[payment{operation.Details.Target, operation.From}] -= leg.Amount
 	}
-	if destination == m.getShard(operation.From) {
+	m.sendCredit(entry.Height, operation.GetDebitedAccount(), m.newCredit(operation, leg, entry.Header.Format))
+}
+
+func (m *model) sendCredit(height block.Height, debited block.AccountID, credit block.Credit) {
+	destination := m.getShard(credit.To)
+	m.addLines(height, debited, &credit)
+	m.updateAccount(debited, func(payer *modelAccount) { payer.balance -= int64(credit.Amount) })
+	m.updateAccount(credit.To, func(payee *modelAccount) {
+		payee.balance, payee.incoming = payee.balance+int64(credit.Amount), payee.incoming+credit.Amount
+	})
+	if destination == m.getShard(debited) {
 		m.receiveCredit(credit)
 		return
 	}
@@ -400,6 +435,7 @@ func (m *model) newCredit(operation *block.Operation, leg block.Leg, format bloc
 	if leg.To == request.Refunder {
 		details.RefundableAmount = operation.Amount
 	}
+	details.Fields.Stage, details.Fields.EscrowAccount = request.Stage, request.EscrowAccount
 	details.Fields.IsForced = request.Force && format >= block.Format5
 	credit.SetDetails(details)
 	return credit

@@ -59,10 +59,18 @@ func (m *model) checkAttempt(current *attempt, siblings []*attempt) error {
 // checkReceipt checks an ordered, pending or dropped receipt for the key of request.
 func (m *model) checkReceipt(request *block.Operation, answer receipt.Receipt, isSubmission bool) error {
 	ordered, shard := m.records[request.Key()], request.Shard(m.shardCount)
+	// A coordinator answers for a member with an escrow. Its payer's shard has then given only answers about dropped blocks.
+	if escrow := m.escrows[request.Key()]; escrow != nil && answer.Shard == shard {
+		ordered = escrow
+	} else if escrow != nil {
+		shard = escrow.operation.Details.EscrowAccount.Shard(m.shardCount)
+	}
 	entries := m.shards[shard].entries
 	switch {
 	case answer.Status == receipt.StatusUnknown:
 		return nil
+	case answer.IsEscrow:
+		return errors.New("an escrow is reported as an outcome")
 	case answer.Shard != shard || answer.Epoch == 0:
 		return fmt.Errorf("expected shard %d and an epoch", shard)
 	case answer.Status == receipt.StatusDropped:
@@ -89,8 +97,10 @@ func (m *model) checkReceipt(request *block.Operation, answer receipt.Receipt, i
 
 // checkReceipt checks a receipt that names the record's block.
 func (r *record) checkReceipt(request *block.Operation, answer receipt.Receipt, isSubmission bool) error {
-	header, operation := &r.entry.Header, r.operation
+	header, operation := &r.entry.Header, getRequest(r.operation)
 	switch {
+	case r.operation.HasFundedEscrow():
+		return errors.New("it names the block that has only funded an escrow")
 	case answer.Epoch != header.Epoch || answer.Number != header.Number || answer.Result != operation.Result ||
 		answer.Status.IsOrdered() && answer.Height != r.entry.Height:
 		return fmt.Errorf("P1: the chain has result %s in block %d of epoch %d at height %d", operation.Result, header.Number, header.Epoch, r.entry.Height)
@@ -127,8 +137,8 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 		return errors.New("the refusal has no cause")
 	}
 	// A caller that is told to correct its request would pay again under a new ID.
-	if ordered := m.records[current.operation.Key()]; ordered != nil && !answer.Refusal.IsTemporary() && answer.Refusal != receipt.RefusalTreasury &&
-		ordered.entry.Height <= current.knownHeight && ordered.operation.IsSameRequest(current.operation) {
+	if ordered := m.getFirstRecord(current.operation.Key()); ordered != nil && !answer.Refusal.IsTemporary() && answer.Refusal != receipt.RefusalTreasury &&
+		ordered.entry.Height <= current.knownHeight && getRequest(ordered.operation).IsSameRequest(current.operation) {
 		return fmt.Errorf("the same request was ordered at height %d, so its outcome was expected", ordered.entry.Height)
 	}
 	return nil
@@ -146,14 +156,16 @@ func (m *model) needsAdmin(operation *block.Operation) bool {
 func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 	err := errors.New("no submission that was not refused or dropped accounts for it")
 	for _, candidate := range attempts {
-		if !candidate.operation.IsSameRequest(ordered.operation) || candidate.knownHeight >= ordered.entry.Height ||
-			m.needsAdmin(ordered.operation) && !candidate.options.Admin {
+		// Any caller may complete the group of a member whose escrow was authorized.
+		isAuthorized := ordered.operation.GetStage() == block.StagePayout && ordered.operation.Kind != block.KindCancel
+		if !candidate.operation.IsSameRequest(getRequest(ordered.operation)) || candidate.knownHeight >= ordered.entry.Height ||
+			m.needsAdmin(ordered.operation) && !candidate.options.Admin && !isAuthorized {
 			continue
 		}
 		if candidate.isFinished {
 			last := candidate.receipts[len(candidate.receipts)-1]
 			if last.Status == receipt.StatusRefused || last.Status == receipt.StatusDropped ||
-				last.Status.IsPending() && last.Epoch != ordered.entry.Header.Epoch {
+				last.Status.IsPending() && last.Shard == ordered.entry.Header.Shard && last.Epoch != ordered.entry.Header.Epoch {
 				continue
 			}
 		}
@@ -187,6 +199,8 @@ func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer recei
 		return fmt.Errorf("P4: stale answer, since the key was ordered at height %d", ordered.entry.Height)
 	case answer.Status == receipt.StatusDropped && answer.Epoch != lookup.Epoch:
 		return fmt.Errorf("expected epoch %d", lookup.Epoch)
+	case answer.Status == receipt.StatusNotFound && m.escrows[lookup.Key] != nil && m.escrows[lookup.Key].entry.Height <= call.knownHeight:
+		return errors.New("P4: a member with an escrow is not found")
 	case answer.Status == receipt.StatusNotFound && lookup.Epoch != 0:
 		return errors.New("P4: an accepted operation is neither found nor reported dropped")
 	case answer.Status == receipt.StatusNotFound:
@@ -216,7 +230,7 @@ func (r *record) wasAcceptedBefore(deadline time.Duration, attempts []*attempt) 
 func (m *model) checkBatchOrder(keys []block.Key) error {
 	previous := map[block.AccountID]*record{}
 	for _, key := range keys {
-		ordered := m.records[key]
+		ordered := m.getFirstRecord(key)
 		if ordered == nil || key.From == 0 {
 			continue
 		}

@@ -619,7 +619,7 @@ type TransferEvent struct {
 	// The request. If it ended a hold, to is the hold's payee unless it has credits, and
 	// amount is what was captured, or for a
 	// void or expiry released. A capture without a reference has its hold's. Only
-	// KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE, KIND_REFUND and the three kinds of overflow move money.
+	// KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE, KIND_REFUND and the kinds of overflow and escrow move money.
 	Transfer *Transfer `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Status   Status    `protobuf:"varint,4,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
 	// The cause of a rejection.
@@ -635,7 +635,9 @@ type TransferEvent struct {
 	// The code of KIND_SET_CODE, and that of KIND_CREATE_ACCOUNT unless it is 0.
 	AccountCode *uint32 `protobuf:"varint,10,opt,name=account_code,json=accountCode,proto3,oneof" json:"account_code,omitempty"`
 	// The cause of KIND_FREEZE and KIND_UNFREEZE, unless it is 0.
-	Cause         *uint32 `protobuf:"varint,11,opt,name=cause,proto3,oneof" json:"cause,omitempty"`
+	Cause *uint32 `protobuf:"varint,11,opt,name=cause,proto3,oneof" json:"cause,omitempty"`
+	// Set if an earlier KIND_ESCROW has debited transfer.from. A final transfer is then paid from this account.
+	EscrowAccount *uint64 `protobuf:"varint,12,opt,name=escrow_account,json=escrowAccount,proto3,oneof" json:"escrow_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *TransferEvent) GetAccountCode() uint32 {
 func (x *TransferEvent) GetCause() uint32 {
 	if x != nil && x.Cause != nil {
 		return *x.Cause
+	}
+	return 0
+}
+
+func (x *TransferEvent) GetEscrowAccount() uint64 {
+	if x != nil && x.EscrowAccount != nil {
+		return *x.EscrowAccount
 	}
 	return 0
 }
@@ -1696,7 +1705,7 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
-	"generation\"\xaa\x03\n" +
+	"generation\"\xe9\x03\n" +
 	"\rTransferEvent\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
@@ -1709,9 +1718,11 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x06limits\x18\t \x01(\v2\x17.pollard.v1.LimitChangeR\x06limits\x12&\n" +
 	"\faccount_code\x18\n" +
 	" \x01(\rH\x00R\vaccountCode\x88\x01\x01\x12\x19\n" +
-	"\x05cause\x18\v \x01(\rH\x01R\x05cause\x88\x01\x01B\x0f\n" +
+	"\x05cause\x18\v \x01(\rH\x01R\x05cause\x88\x01\x01\x12*\n" +
+	"\x0eescrow_account\x18\f \x01(\x04H\x02R\rescrowAccount\x88\x01\x01B\x0f\n" +
 	"\r_account_codeB\b\n" +
-	"\x06_cause\"C\n" +
+	"\x06_causeB\x11\n" +
+	"\x0f_escrow_account\"C\n" +
 	"\x11FindHeightRequest\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"b\n" +
 	"\x12FindHeightResponse\x12\x16\n" +

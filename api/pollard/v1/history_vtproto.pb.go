@@ -452,6 +452,11 @@ func (m *TransferEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EscrowAccount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EscrowAccount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Cause != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Cause))
 		i--
@@ -979,6 +984,9 @@ func (m *TransferEvent) SizeVT() (n int) {
 	}
 	if m.Cause != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Cause))
+	}
+	if m.EscrowAccount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EscrowAccount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2542,6 +2550,26 @@ func (m *TransferEvent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cause = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowAccount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EscrowAccount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

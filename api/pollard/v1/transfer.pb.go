@@ -63,6 +63,11 @@ const (
 	Kind_KIND_RELEASE_OVERFLOW Kind = 16
 	// The same, where to is the payment's payer.
 	Kind_KIND_RETURN_OVERFLOW Kind = 17
+	// The move of a linked transfer's amount from its payer to the escrow account of the first payer's shard. Only statements and the
+	// feed have this kind and the next.
+	Kind_KIND_ESCROW Kind = 18
+	// The ledger's own move of that amount back to the payer, after the transfer payment_id was rejected.
+	Kind_KIND_RETURN_ESCROW Kind = 19
 )
 
 // Enum value maps for Kind.
@@ -86,6 +91,8 @@ var (
 		15: "KIND_OVERFLOW",
 		16: "KIND_RELEASE_OVERFLOW",
 		17: "KIND_RETURN_OVERFLOW",
+		18: "KIND_ESCROW",
+		19: "KIND_RETURN_ESCROW",
 	}
 	Kind_value = map[string]int32{
 		"KIND_TRANSFER":          0,
@@ -106,6 +113,8 @@ var (
 		"KIND_OVERFLOW":          15,
 		"KIND_RELEASE_OVERFLOW":  16,
 		"KIND_RETURN_OVERFLOW":   17,
+		"KIND_ESCROW":            18,
+		"KIND_RETURN_ESCROW":     19,
 	}
 )
 
@@ -286,7 +295,7 @@ type Transfer struct {
 	// The id of the payment that a refund returns, or that was diverted.
 	PaymentId string `protobuf:"bytes,10,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	// This transfer and the next one of the request succeed together or are both rejected. A group has up to 64
-	// transfers, whose payers share a shard. Always resend a group whole.
+	// transfers. One whose payer is on another shard than the first payer must be a transfer or a split. Always resend a group whole.
 	Linked bool `protobuf:"varint,11,opt,name=linked,proto3" json:"linked,omitempty"`
 	// For a transfer or refund: debits past a freeze, a closure, the limits and a zero balance. It needs the
 	// account_control scope.
@@ -1563,7 +1572,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x14GetTransfersResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height*\xf2\x02\n" +
+	"\a_height*\x9b\x03\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1584,7 +1593,9 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\rKIND_SET_CODE\x10\x0e\x12\x11\n" +
 	"\rKIND_OVERFLOW\x10\x0f\x12\x19\n" +
 	"\x15KIND_RELEASE_OVERFLOW\x10\x10\x12\x18\n" +
-	"\x14KIND_RETURN_OVERFLOW\x10\x11*\xb4\x01\n" +
+	"\x14KIND_RETURN_OVERFLOW\x10\x11\x12\x0f\n" +
+	"\vKIND_ESCROW\x10\x12\x12\x16\n" +
+	"\x12KIND_RETURN_ESCROW\x10\x13*\xb4\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x1c\n" +

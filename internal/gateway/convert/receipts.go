@@ -36,6 +36,8 @@ func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, o
 	if answer.Status == receipt.StatusRefused {
 		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
 		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
+	} else if answer.IsEscrow {
+		public.Reason, public.Message = "in_escrow", "the amount is in escrow, and the outcome of its linked group is not known yet"
 	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
 		public.Reason, public.Message = answer.Result.String(), describeRejection(answer)
 	}

@@ -29,7 +29,7 @@ func (b *ReceiptBuilder) FillTransfer(transfer *pollardv1.Transfer, operation *b
 	}
 	transfer.ExpiresAt, transfer.Refunder = BuildExpiry(details.ExpiresAt), uint64(details.Refunder)
 	transfer.Code, transfer.ExternalId = uint32(details.Code), details.ExternalID
-	transfer.Linked, transfer.Force = details.Link.HasNext(), details.Force
+	transfer.Linked, transfer.Force = details.Link.HasNext() || details.LinksNext, details.Force
 	for _, leg := range details.Legs {
 		transfer.Credits = append(transfer.Credits, &pollardv1.Credit{To: uint64(leg.To), Amount: leg.Amount})
 	}

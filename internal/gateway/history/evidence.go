@@ -44,9 +44,13 @@ func (s *Service) GetTransferEvidence(ctx context.Context, request *pollardv1.Ge
 	if err != nil {
 		return nil, err
 	}
-	answer, err := s.ledger.QueryShard(ctx, from.Shard(s.ledger.ShardCount), anchor, &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{
+	query := &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{
 		OperationPath: &wire.OperationQuery{From: request.GetFrom(), Id: id[:], Payee: request.GetTo(), IsPayer: request.GetAllCredits()},
-	}})
+	}}
+	answer, err := s.ledger.QueryShard(ctx, from.Shard(s.ledger.ShardCount), anchor, query)
+	if escrow := evidence.FindEscrowAccount(answer.GetPath().GetPath()); escrow != 0 {
+		answer, err = s.ledger.QueryShard(ctx, escrow.Shard(s.ledger.ShardCount), anchor, query)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,10 @@ func (f *eventFilter) matchesOperation(operation *block.Operation) bool {
 		return false
 	}
 	details := operation.GetDetails()
-	return f.includesAll || f.matchesAccount(operation.From) || f.matchesAccount(operation.To) || f.matchesAccount(details.Resolved.Account) ||
+	if operation.HasFundedEscrow() {
+		return f.includesAll || f.matchesAccount(operation.From) || f.matchesAccount(details.EscrowAccount)
+	}
+	return f.includesAll || f.matchesAccount(operation.From) || f.matchesAccount(details.EscrowAccount) || f.matchesAccount(operation.To) || f.matchesAccount(details.Resolved.Account) ||
 		slices.ContainsFunc(details.Legs, func(leg block.Leg) bool { return f.matchesAccount(leg.To) })
 }
 
@@ -163,6 +166,12 @@ func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation)
 	labels := operation.GetLabels()
 	transfer.Code, transfer.ExternalId = uint32(labels.Code), labels.ExternalID
 	event.AccountCode, event.Cause = convert.BuildControlFields(operation)
+	if operation.HasFundedEscrow() {
+		transfer.Kind, transfer.To, transfer.Credits = pollardv1.Kind_KIND_ESCROW, uint64(details.EscrowAccount), nil
+		transfer.Refunder, transfer.Linked = 0, false
+	} else if details.Stage == block.StagePayout {
+		event.EscrowAccount = new(uint64(details.EscrowAccount))
+	}
 	switch operation.Kind {
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		to, amount := operation.GetResolvedPayment()

@@ -32,13 +32,14 @@ func (s *Service) TraceTransfer(ctx context.Context, request *pollardv1.TraceTra
 		return nil, err
 	}
 	query := &wire.ShardQuery{Query: &wire.ShardQuery_Payments{Payments: &wire.OperationQuery{From: uint64(from), Id: id[:]}}}
-	paid, err := s.ledger.QueryShard(ctx, from.Shard(s.ledger.ShardCount), height, query)
+	source := block.ShardID(response.GetReceipt().GetShard())
+	paid, err := s.ledger.QueryShard(ctx, source, height, query)
 	if err != nil {
 		return nil, err
 	}
 	admission.ChargeRead(ctx, len(paid.GetPayments()))
 	// A shard consumes all its credits from one block together.
-	consumingBlocks := map[block.ShardID]*pollardv1.Block{from.Shard(s.ledger.ShardCount): response.GetBlock()}
+	consumingBlocks := map[block.ShardID]*pollardv1.Block{source: response.GetBlock()}
 	for _, payment := range paid.GetPayments() {
 		shard := block.AccountID(payment.GetTo()).Shard(s.ledger.ShardCount)
 		if _, isKnown := consumingBlocks[shard]; !isKnown {

@@ -15,6 +15,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // reasonRateLimited is the one reason that no shard gives.
@@ -40,6 +42,9 @@ func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T
 		}
 		return count
 	})
+	if chain.GetActiveVersion(s.ledger.GetConfig()) < version.V5 {
+		parse = requireLocalGroups(s, parse)
+	}
 	if transfers, areTransfers := any(elements).([]*pollardv1.Transfer); areTransfers && omitKeys && admittedCount == 0 {
 		b = convert.RefuseBatch(s.ledger.ShardCount, transfers, denial)
 	} else {

@@ -105,7 +105,11 @@ func (c *Credit) Decode(reader *codec.Reader) {
 		}
 	}
 	if kind&hasFieldsFlag != 0 {
-		c.fields = unique.Make(fieldTable.decode(reader, audiencePayee))
+		visible := audiencePayee
+		if c.Kind.ConcernsEscrow() {
+			visible = audienceAudit
+		}
+		c.fields = unique.Make(fieldTable.decode(reader, visible))
 	}
 }
 

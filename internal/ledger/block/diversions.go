@@ -35,7 +35,7 @@ func (o *Operation) GetDivertedPayment() Payment {
 // payment too, and its shard would not know of their return.
 func (c *Credit) IsReturnable() bool {
 	details := c.GetDetails()
-	return c.Kind != KindReturnOverflow && (!details.HasRefunder || details.RefundableAmount > 0)
+	return c.Kind != KindReturnOverflow && c.Kind != KindReturnEscrow && (!details.HasRefunder || details.RefundableAmount > 0)
 }
 
 // validateDiversion completes Validate for a kind that ConcernsDiversion.

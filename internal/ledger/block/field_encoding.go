@@ -22,7 +22,7 @@ import (
 type audience uint8
 
 const (
-	// audienceAudit is for a field that describes other operations. Only the body has it.
+	// audienceAudit is for a field that describes other operations. Only the body has it, and a credit whose kind ConcernsEscrow.
 	audienceAudit audience = iota
 	// audiencePayer adds the evidence of the whole operation.
 	audiencePayer

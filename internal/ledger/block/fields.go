@@ -21,6 +21,7 @@ type RequestFields struct {
 	// Code and ExternalID are a transfer's own Labels.
 	Code       uint16
 	ExternalID string
+	RemoteMember
 }
 
 // ResolvedFields holds the tagged fields that the shard determines. They are zero in a request.
@@ -38,6 +39,7 @@ type ResolvedFields struct {
 	DivertedAmount uint64
 	// IsForced marks the credit of a forced payment, to which no incoming limit applies.
 	IsForced bool
+	EscrowTerms
 }
 
 // Fields holds all tagged fields.
@@ -116,6 +118,34 @@ var fieldTable = fieldSpecs[Fields]{
 		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.InheritedExternalID },
 	},
+	{
+		tag: 40, name: "escrow_account", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.EscrowAccount },
+	},
+	{
+		tag: 41, name: "stage", limit: uint64(StageFailed), kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.Stage },
+	},
+	{
+		tag: 42, name: "links_next", kinds: remoteKinds, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.LinksNext },
+	},
+	{
+		tag: 43, name: "group_hash", kinds: remoteKinds, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.GroupHash },
+	},
+	{
+		tag: 44, name: "deadline", limit: math.MaxUint64, kinds: remoteKinds, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.Deadline },
+	},
+	{
+		tag: 45, name: "daily_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.DailySerial },
+	},
+	{
+		tag: 46, name: "monthly_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.MonthlySerial },
+	},
 }
 
 // kindSet has the bit 1<<kind for each member.
@@ -124,6 +154,7 @@ type kindSet uint32
 const (
 	allKinds        kindSet = 1<<KindCount - 1
 	paymentKinds    kindSet = 1<<KindTransfer | 1<<KindSplit | 1<<KindHold | 1<<KindCapture | 1<<KindRefund
+	remoteKinds     kindSet = 1<<KindTransfer | 1<<KindSplit
 	resolutionKinds kindSet = 1<<KindReleaseOverflow | 1<<KindReturnOverflow
 )
 

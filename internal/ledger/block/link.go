@@ -32,10 +32,6 @@ func CountLinked(operations []Operation) int {
 func ValidateGroup(group []Operation, shardCount int) error {
 	for index := range group {
 		member := &group[index]
-		if first := &group[0]; member.Shard(shardCount) != first.Shard(shardCount) {
-			return fmt.Errorf("linked transfers need payers on one shard, but account %d is on shard %d and account %d on shard %d",
-				first.From, first.Shard(shardCount), member.From, member.Shard(shardCount))
-		}
 		for otherIndex := range group {
 			switch other := &group[otherIndex]; {
 			case otherIndex == index:
@@ -47,6 +43,9 @@ func ValidateGroup(group []Operation, shardCount int) error {
 				return fmt.Errorf("linked refunds %s and %s return the same payment", member.ID, other.ID)
 			}
 		}
+	}
+	if HasRemoteMember(group, shardCount) {
+		return validateRemoteMembers(group, shardCount)
 	}
 	return nil
 }

@@ -52,6 +52,11 @@ const (
 	KindReleaseOverflow
 	// KindReturnOverflow pays it to the payment's payer.
 	KindReturnOverflow
+	// KindEscrow is that of the credit of a member in StageEscrow. No operation has it. escrow.go describes these two kinds, which need Format5.
+	KindEscrow
+	// KindReturnEscrow records that the escrow of the rejected member Details.Target goes back from the escrow account From to its
+	// payer To. It has no identity.
+	KindReturnEscrow
 	// KindCount is the number of values.
 	KindCount
 )
@@ -59,7 +64,7 @@ const (
 var kindNames = [KindCount]string{
 	"transfer", "split", "hold", "capture", "void", "expire_hold", "refund", "cancel", "freeze",
 	"unfreeze", "create_account", "set_limits", "close_account", "reserve_reference", "set_code",
-	"overflow", "release_overflow", "return_overflow",
+	"overflow", "release_overflow", "return_overflow", "escrow", "return_escrow",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -68,13 +73,15 @@ func (k Kind) String() string { return kindNames[k] }
 func (k Kind) HasPayer() bool { return k != KindCreateAccount && k != KindReserveReference }
 
 // HasID reports whether an operation of this kind is a request, and not the ledger's own.
-func (k Kind) HasID() bool { return k != KindExpireHold && k != KindOverflow }
+func (k Kind) HasID() bool { return k != KindExpireHold && k != KindOverflow && k != KindReturnEscrow }
 
 // EndsHold reports whether the Target of an operation of this kind is a hold.
 func (k Kind) EndsHold() bool { return k == KindCapture || k == KindVoid || k == KindExpireHold }
 
 // NamesPayment reports whether the Target of an operation of this kind has the ID of a payment.
-func (k Kind) NamesPayment() bool { return k == KindRefund || k.ConcernsDiversion() }
+func (k Kind) NamesPayment() bool {
+	return k == KindRefund || k.ConcernsDiversion() || k == KindReturnEscrow
+}
 
 // SpendsFunds reports whether an operation of this kind lowers what its payer has available.
 func (k Kind) SpendsFunds() bool {
@@ -183,6 +190,9 @@ func (o *Operation) Shard(shardCount int) ShardID {
 	if !o.Kind.HasPayer() {
 		return o.GetDetails().Shard
 	}
+	if o.GetStage() >= StagePayout {
+		return o.Details.EscrowAccount.Shard(shardCount)
+	}
 	return o.From.Shard(shardCount)
 }
 
@@ -223,13 +233,17 @@ func (e Extension) getRequestFields() Extension {
 	return e
 }
 
-// VisitPayments calls visit for each amount that the executed operation moved out of From.
+// VisitPayments calls visit for each amount that the executed operation moved out of GetDebitedAccount.
 func (o *Operation) VisitPayments(visit func(to AccountID, amount uint64)) {
 	if o.Result != ResultOK {
 		return
 	}
+	if o.GetStage() == StageEscrow {
+		visit(o.Details.EscrowAccount, o.Amount)
+		return
+	}
 	switch o.Kind {
-	case KindTransfer, KindRefund, KindOverflow, KindReleaseOverflow, KindReturnOverflow:
+	case KindTransfer, KindRefund, KindOverflow, KindReleaseOverflow, KindReturnOverflow, KindReturnEscrow:
 		visit(o.To, o.Amount)
 	case KindSplit, KindCapture:
 		details := o.GetDetails()
@@ -247,6 +261,9 @@ func (o *Operation) VisitPayments(visit func(to AccountID, amount uint64)) {
 func (o *Operation) NewCredit(to AccountID, amount uint64) Credit {
 	credit := Credit{ID: o.ID, From: o.From, To: to, Amount: amount, Reference: o.Reference, Kind: o.Kind}
 	if details := o.Details; details != nil {
+		if details.Stage == StageEscrow || o.Kind == KindReturnEscrow {
+			return o.newEscrowCredit(to, amount)
+		}
 		credit.Reference = o.GetReference()
 		added := CreditDetails{Fields: details.selectFields(audiencePayee)}
 		if details.Resolved.SendsTarget {

@@ -23,14 +23,16 @@ type Segment struct {
 	Summaries []CreditSummary
 }
 
-// CreditSummary has the fields of a credit that the orderers check. It takes a quarter of the memory, without pointers.
+// CreditSummary has the fields of a credit that the orderers check. It takes a third of the memory, without pointers.
 type CreditSummary struct {
+	// From is the account that the credit's operation has debited.
 	From, To AccountID
 	Amount   uint64
+	Kind     Kind
 }
 
 func (c *Credit) summarize() CreditSummary {
-	return CreditSummary{From: c.From, To: c.To, Amount: c.Amount}
+	return CreditSummary{From: c.GetDebitedAccount(), To: c.To, Amount: c.Amount, Kind: c.Kind}
 }
 
 // ListSummaries returns Summaries, or else those of Credits.

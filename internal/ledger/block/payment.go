@@ -78,7 +78,7 @@ func (c *Credit) VisitPaymentTotals(visit func(Payment, PaymentTotals)) {
 // GetRefundableAmount returns what the credit's payee may refund because of it.
 func (c *Credit) GetRefundableAmount() uint64 {
 	switch details := c.GetDetails(); {
-	case c.Kind.NamesPayment():
+	case c.Kind.NamesPayment() || c.Kind == KindEscrow:
 		return 0
 	case details.HasRefunder:
 		return details.RefundableAmount

@@ -73,6 +73,7 @@ const (
 	domainPayeeSecret
 	domainPayeeNode
 	domainLimitRules
+	domainGroup
 )
 
 func (h Hash) String() string         { return hex.EncodeToString(h[:]) }

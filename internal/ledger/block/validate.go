@@ -9,7 +9,7 @@ import (
 // Validate checks every rule for a request that needs no state. The error names the field and value.
 func (o *Operation) Validate() error {
 	switch {
-	case o.Kind >= KindCount:
+	case o.Kind >= KindCount || o.Kind.ConcernsEscrow():
 		return fmt.Errorf("kind %d is unknown", o.Kind)
 	case (o.ID != OperationID{}) != o.Kind.HasID():
 		return fmt.Errorf("id %s is not allowed", o.ID)

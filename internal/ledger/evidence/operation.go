@@ -67,6 +67,17 @@ func listPayees(operation *block.Operation) (payees []block.AccountID) {
 	return slices.Compact(payees)
 }
 
+// FindEscrowAccount returns the account into which the operation of a result of ProveOperation has moved its amount, or 0. The
+// evidence of that operation's outcome is on the account's shard.
+func FindEscrowAccount(path []byte) block.AccountID {
+	var operation block.Operation
+	operation.Decode(codec.NewReader(path))
+	if !operation.HasFundedEscrow() {
+		return 0
+	}
+	return operation.Details.EscrowAccount
+}
+
 func verifyOperation(header block.HeaderCommitment, path []byte) (operation *block.Operation, isPayeeView bool, err error) {
 	operation, reader := new(block.Operation), codec.NewReader(path)
 	operation.Decode(reader)
@@ -91,6 +102,9 @@ func verifyOperation(header block.HeaderCommitment, path []byte) (operation *blo
 	}
 	if actual := block.ComputeRootFromPath(leaf, position, count, siblings); actual != header.OperationsRoot || actual == (block.Hash{}) {
 		return nil, false, fmt.Errorf("the operation's path leads to root %s, expected %s", actual, header.OperationsRoot)
+	}
+	if operation.HasFundedEscrow() {
+		return nil, false, fmt.Errorf("the evidence shows only that operation %s from %d has moved its amount into escrow, and not its outcome", operation.ID, operation.From)
 	}
 	return operation, isPayeeView, nil
 }

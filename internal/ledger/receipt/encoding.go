@@ -16,6 +16,9 @@ const MaxEncodedCount = block.MaxWeight
 // such a height, so a peer in cluster version 4 never gets the flag.
 const hasAsOfHeightFlag = 0x40
 
+// isEscrowFlag in an encoded status is Receipt.IsEscrow, which needs block.Format5 too.
+const isEscrowFlag = 0x20
+
 // EncodeUpdates encodes one shard's updates for a peer. It leaves out Last.
 func EncodeUpdates(updates []Update) []byte {
 	buffer := binary.AppendUvarint(make([]byte, 0, 2+len(updates)*16), uint64(len(updates)))
@@ -24,6 +27,9 @@ func EncodeUpdates(updates []Update) []byte {
 		status := uint64(update.Status)
 		if update.AsOfHeight != update.deriveAsOfHeight() {
 			status |= hasAsOfHeightFlag
+		}
+		if update.IsEscrow {
+			status |= isEscrowFlag
 		}
 		for _, value := range [...]uint64{
 			uint64(update.Index), status, uint64(update.Result), uint64(update.Refusal),
@@ -45,9 +51,10 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 	updates := make([]Update, reader.ReadCount("update count", MaxEncodedCount))
 	for index := range updates {
 		update, position := &updates[index], reader.ReadBounded("index", MaxEncodedCount-1)
-		status := reader.ReadBounded("status", hasAsOfHeightFlag|int(statusCount-1))
+		status := reader.ReadBounded("status", hasAsOfHeightFlag|isEscrowFlag|int(statusCount-1))
 		*update = Update{Index: position, Receipt: Receipt{
-			Status:     Status(status &^ hasAsOfHeightFlag),
+			Status:     Status(status &^ (hasAsOfHeightFlag | isEscrowFlag)),
+			IsEscrow:   status&isEscrowFlag != 0,
 			Result:     block.Result(reader.ReadBounded("result", int(block.ResultCount)-1)),
 			Refusal:    Refusal(reader.ReadBounded("refusal", int(RefusalCount)-1)),
 			HoldEnding: block.Kind(reader.ReadBounded("hold ending", int(block.KindExpireHold))),

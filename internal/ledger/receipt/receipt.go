@@ -96,7 +96,10 @@ type Receipt struct {
 	// HoldEnding is set in a lookup of a hold that has ended for good: KindCapture, KindVoid or
 	// KindExpireHold. It is 0 otherwise.
 	HoldEnding block.Kind
-	Shard      block.ShardID
+	// IsEscrow means that the operation has only moved its amount to the escrow account Account, whose shard decides the outcome.
+	// A node gives its callers such a receipt only with StatusUnknown.
+	IsEscrow bool
+	Shard    block.ShardID
 	// Epoch and Number identify the block, for a pending or ordered status.
 	Epoch  block.Epoch
 	Number block.Number
@@ -123,6 +126,8 @@ func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoc
 		}
 	} else if executed.Kind == block.KindCreateAccount {
 		pending.Account = executed.GetDetails().Resolved.Account
+	} else if executed.GetStage() == block.StageEscrow {
+		pending.IsEscrow, pending.Account = true, executed.Details.EscrowAccount
 	}
 	return pending
 }
@@ -134,6 +139,11 @@ func NewRefused(shard block.ShardID, refusal Refusal) Receipt {
 		refused.RetryAfter = retryAfter
 	}
 	return refused
+}
+
+// ToUndecided returns what a caller is told about an operation with the receipt r, which IsEscrow, until its coordinator answers.
+func (r *Receipt) ToUndecided() Receipt {
+	return Receipt{Status: StatusUnknown, IsEscrow: true, Shard: r.Shard}
 }
 
 // IsHoldWithUnknownEnding reports whether r is a lookup's answer about a final hold that may have ended. Such a receipt is

@@ -136,7 +136,7 @@ func (b *Builder) HasRoomForGroup(group []block.Operation) bool {
 			return false
 		}
 	}
-	return b.weight+b.GetMaxWeight(weight) <= block.MaxWeight || b.weight+weight+b.countLimitedPayees(group) <= block.MaxWeight
+	return b.weight+b.GetMaxWeight(weight) <= block.MaxWeight || b.weight+weight+b.countConsequences(group) <= block.MaxWeight
 }
 
 // hasRoom checks the segments. It assumes that all of weight goes to each shard that the operation pays.
@@ -149,8 +149,13 @@ func (b *Builder) hasRoom(operation *block.Operation, weight int) bool {
 		return to != 0 && destination != b.state.shard && b.paymentCounts[destination]+weight > block.MaxSegmentCredits
 	}
 	details, payee := operation.GetDetails(), operation.To
-	if operation.Kind == block.KindCapture {
+	switch {
+	case operation.Kind == block.KindCapture:
 		payee = b.findHold(details.Target).to
+	case details.Stage == block.StageEscrow:
+		return !isFull(details.EscrowAccount)
+	case details.Stage == block.StagePayout && isFull(operation.From):
+		return false
 	}
 	return !isFull(payee) &&
 		!slices.ContainsFunc(details.Legs, func(leg block.Leg) bool { return isFull(leg.To) })
@@ -170,7 +175,7 @@ func (b *Builder) GetHoldPayee(key block.Key) block.AccountID { return b.findHol
 // Execute runs a request and appends a copy of it, with Result and Resolved set, to the open block.
 // The records of its diversions follow. The copy is valid until the Builder next changes. A member of a linked group is rejected: see ExecuteGroup.
 //
-// The caller has checked HasRoom, Validate, that the key is unused and that the accounts exist, and
+// The caller has checked HasRoom, Validate, ValidateStage, LacksEscrow, that the key is unused and that the accounts exist, and
 // has called InheritFromPayment for a refund, and InheritFromHold if NeedsHold is true.
 func (b *Builder) Execute(request *block.Operation) *block.Operation {
 	operation := b.appendRequest(request)
@@ -181,7 +186,7 @@ func (b *Builder) Execute(request *block.Operation) *block.Operation {
 	}
 	b.recordOutcome(operation, &actual)
 	position := len(b.operations) - 1
-	b.recordDiversions()
+	b.recordConsequences()
 	return &b.operations[position]
 }
 
@@ -203,7 +208,7 @@ func (b *Builder) ExecuteGroup(requests []block.Operation) []block.Operation {
 		b.recordOutcome(&group[index], &outcomes[index])
 	}
 	end := len(b.operations)
-	b.recordDiversions()
+	b.recordConsequences()
 	return b.operations[end-len(group) : end]
 }
 
@@ -225,6 +230,8 @@ func (b *Builder) claimHoldSlot(operation *block.Operation) {
 		operation.Details.Resolved.HoldSlot = b.state.findHoldSlot(operation.Details.Target)
 	} else if operation.Kind.ResolvesDiversion() {
 		operation.Details.Resolved.HoldSlot = b.state.findDiversionSlot(operation)
+	} else if operation.GetStage() == block.StagePayout {
+		operation.Details.Resolved.HoldSlot = b.state.findHoldSlot(operation.Key())
 	}
 }
 
@@ -246,7 +253,7 @@ func (b *Builder) ConsumeSegment(segment block.InboxSegment) {
 		panic(fmt.Sprintf("consume a segment on shard %d: %v", b.state.shard, err))
 	}
 	b.segments = append(b.segments, block.ConsumedSegment{InboxSegment: segment, Position: len(b.operations)})
-	b.recordDiversions()
+	b.recordConsequences()
 }
 
 // NextHoldExpiry returns the earliest expiry of an open hold, and false if none has an expiry.
@@ -257,14 +264,23 @@ func (b *Builder) NextHoldExpiry() (block.Timestamp, bool) {
 	return b.state.expiries.all.entries[0].at, true
 }
 
-// ExpireNextHold appends a KindExpireHold for the hold of NextHoldExpiry. It does nothing and returns
+// ExpireNextHold ends the hold of NextHoldExpiry with a KindExpireHold or, if that is an escrow, with a cancellation. It does nothing and returns
 // false if that expiry is after the open block's Timestamp, or the block is full.
 func (b *Builder) ExpireNextHold() bool {
 	if expiresAt, _ := b.NextHoldExpiry(); !b.state.hasExpired(expiresAt) || b.weight == block.MaxWeight {
 		return false
 	}
-	b.ExpireHold(b.state.expiries.all.entries[0].key)
-	return true
+	key := b.state.expiries.all.entries[0].key
+	if key.From.Shard(b.state.shardCount) == b.state.shard {
+		b.ExpireHold(key)
+		return true
+	}
+	cancellation := block.NewEscrowCancellation(key, b.findHold(key).to)
+	hasRoom := b.HasRoom(&cancellation)
+	if hasRoom {
+		b.Execute(&cancellation)
+	}
+	return hasRoom
 }
 
 // ExpireHold appends a KindExpireHold for the hold with key, which must have expired by the open block's Timestamp.

@@ -70,7 +70,7 @@ func (b *Builder) getLimits(id block.AccountID, account *Account) block.Limits {
 }
 
 func isSubjectToLimits(operation *block.Operation) bool {
-	return operation.Kind.SpendsFunds() && !operation.GetDetails().Force
+	return operation.SpendsFunds() && !operation.GetDetails().Force
 }
 
 // getPayer returns the zero Account if the payer does not exist, as for a member of a group that was never admitted.
@@ -81,13 +81,18 @@ func (b *Builder) getPayer(operation *block.Operation) Account {
 	return b.state.GetAccount(operation.From.Index(b.state.shardCount))
 }
 
-// dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money.
+// dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money, or the room
+// in a debit limit that has a hold or an escrow.
 func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
 	operation := &group[index]
-	if !operation.Kind.SpendsFunds() {
+	if !operation.SpendsFunds() {
 		return operation.Kind == block.KindCloseAccount
 	}
 	payer := b.getPayer(operation)
+	// The return of an escrow releases what it counted.
+	if payer.Serials != (CounterSerials{}) && b.dependsOnCounters(group, index) {
+		return true
+	}
 	spendable := payer.getSpendable()
 	for earlier := range index + 1 {
 		if member := &group[earlier]; member.From == operation.From {
@@ -129,7 +134,7 @@ func (b *Builder) mayExceedDebtLimit(group []block.Operation) bool {
 // getDebitAmount returns what the operation takes from its payer's balance if it succeeds.
 func (b *Builder) getDebitAmount(operation *block.Operation) uint64 {
 	switch {
-	case operation.Kind == block.KindHold:
+	case operation.Kind == block.KindHold || operation.GetStage() == block.StagePayout:
 		return 0
 	case operation.Kind == block.KindCapture && operation.Amount == 0:
 		return b.findHold(operation.Details.Target).amount

@@ -76,21 +76,25 @@ func (s *State) changeDiverted(slot, change uint64) {
 	s.storeHold(record, open)
 }
 
-// replayDiversions checks that operations start with the records of the diversions that have none yet, and returns their number.
-func (s *State) replayDiversions(operations []block.Operation) (int, error) {
+// replayConsequences checks that operations start with the diversions and the returns of escrows that have no record yet, and returns their number.
+func (s *State) replayConsequences(operations []block.Operation) (int, error) {
 	expected := s.unrecorded
 	s.unrecorded = nil
 	for index := range expected {
 		if index == len(operations) || !slices.Equal(operations[index].AppendEncoding(nil), expected[index].AppendEncoding(nil)) {
-			return 0, fmt.Errorf("the block lacks the diversion of %d of %+v", expected[index].Amount, expected[index].GetDivertedPayment())
+			return 0, fmt.Errorf("the block lacks the %s of %d from account %d for payment %s",
+				expected[index].Kind, expected[index].Amount, expected[index].From, expected[index].Details.Target.ID)
 		}
 	}
 	return len(expected), nil
 }
 
-// recordDiversions appends the diversions that have no record yet to the open block.
-func (b *Builder) recordDiversions() {
+// recordConsequences appends the diversions and the returns of escrows that have no record yet to the open block.
+func (b *Builder) recordConsequences() {
 	if unrecorded := b.state.unrecorded; len(unrecorded) > 0 {
+		for index := range unrecorded {
+			b.paymentCounts[unrecorded[index].To.Shard(b.state.shardCount)]++
+		}
 		b.addWeight(len(unrecorded))
 		b.operations, b.state.unrecorded = append(b.operations, unrecorded...), nil
 	}

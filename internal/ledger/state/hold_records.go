@@ -20,6 +20,8 @@ type hold struct {
 	counted CounterSerials
 	labels  holdLabels
 	diversion
+	// groupHash is set only in an escrow.
+	groupHash block.GroupHash
 }
 
 // The words of a hold. The first fixedHoldWordCount fill the fixed record of a free slot, or of a hold that was opened before
@@ -39,6 +41,8 @@ const (
 	externalIDDigestWord
 	divertedPayerWord
 	returnableWord
+	firstGroupHashWord
+	secondGroupHashWord
 	holdWordCount
 
 	fixedHoldWordCount = holdBytes / 8
@@ -73,6 +77,7 @@ func (s *State) decodeHold(record []byte) hold {
 		diversion: diversion{payer: block.AccountID(words[divertedPayerWord]), isReturnable: words[returnableWord] != 0},
 	}
 	appendWords(content.key.ID[:0], words[firstIDWord], words[secondIDWord])
+	appendWords(content.groupHash[:0], words[firstGroupHashWord], words[secondGroupHashWord])
 	return content
 }
 
@@ -85,6 +90,7 @@ func (s *State) storeHold(record []byte, content hold) {
 		dailySerialWord: content.counted[0], monthlySerialWord: content.counted[1],
 		holdCodeWord: uint64(content.labels.code), externalIDDigestWord: content.labels.externalIDDigest,
 		divertedPayerWord: uint64(content.payer), returnableWord: selectBit(content.isReturnable, 1),
+		firstGroupHashWord: binary.LittleEndian.Uint64(content.groupHash[:]), secondGroupHashWord: binary.LittleEndian.Uint64(content.groupHash[8:]),
 	}
 	if s.settings.Format < block.Format5 || content.amount == 0 {
 		s.holds.clearRecord(record)

@@ -82,12 +82,13 @@ func (s *State) addHold(opened hold) uint64 {
 	return slot
 }
 
-// fillSlot stores a hold in the slot that was freed last, or else in a new one.
-func (s *State) fillSlot(opened hold) (slot uint64) {
-	if slot = s.freeHoldSlot; slot == 0 {
-		s.holdSlotCount++
-		slot = s.holdSlotCount
-	}
+// getNextSlot returns the slot that was freed last, or else a new one.
+func (s *State) getNextSlot() uint64 { return cmp.Or(s.freeHoldSlot, s.holdSlotCount+1) }
+
+// fillSlot stores a hold in the slot of getNextSlot.
+func (s *State) fillSlot(opened hold) uint64 {
+	slot := s.getNextSlot()
+	s.holdSlotCount = max(s.holdSlotCount, slot)
 	encoded := s.getHoldRecord(slot)
 	s.freeHoldSlot = s.decodeHold(encoded).nextFreeSlot
 	s.storeHold(encoded, opened)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
@@ -68,6 +69,8 @@ func (p *Projection) AddSegment(segment block.InboxSegment) {
 		credit := &segment.Credits[index]
 		switch payee := p.payees[credit.To]; {
 		case payee == nil:
+		case credit.Kind == block.KindReturnEscrow:
+			payee.excess += payee.keepReturnedEscrow(&payee.limits, credit.Amount)
 		case credit.IsForced():
 			payee.AddCredit(credit.Amount)
 		default:
@@ -103,8 +106,12 @@ func (b *Builder) GetMaxWeight(weight int) int {
 	return weight
 }
 
-// HasRoomForSegment reports whether the open block stays within maxWeight with segment and its diversions.
+// HasRoomForSegment reports whether the open block stays within maxWeight with segment and its diversions. A block of an
+// earlier format has no room for an escrow.
 func (b *Builder) HasRoomForSegment(segment block.InboxSegment, maxWeight int) bool {
+	if b.state.settings.Format < block.Format5 && slices.ContainsFunc(segment.Credits, func(credit block.Credit) bool { return credit.Kind == block.KindEscrow }) {
+		return false
+	}
 	spare := maxWeight - b.weight - len(segment.Credits)
 	for index := 0; spare >= 0 && spare < len(segment.Credits)-index && b.state.mayDivert(); index++ {
 		spare -= b.countDiversions(segment.Credits[index].To)
@@ -112,12 +119,15 @@ func (b *Builder) HasRoomForSegment(segment block.InboxSegment, maxWeight int) b
 	return spare >= 0
 }
 
-// countLimitedPayees returns the most diversions that group can cause.
-func (b *Builder) countLimitedPayees(group []block.Operation) (count int) {
+// countConsequences returns the most diversions and returns of escrows that group can cause.
+func (b *Builder) countConsequences(group []block.Operation) (count int) {
 	for index := range group {
 		operation := &group[index]
 		if operation.Kind == block.KindCapture {
 			count += b.countDiversions(b.findHold(operation.Details.Target).to) * max(1-len(operation.Details.Legs), 0)
+		}
+		if operation.GetStage() == block.StagePayout {
+			count++
 		}
 		count += b.countDiversions(operation.To)
 		for _, leg := range operation.GetDetails().Legs {

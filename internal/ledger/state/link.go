@@ -46,6 +46,9 @@ func (s *State) executeGroup(group []block.Operation, prepare func(*block.Operat
 		for other := range outcomes {
 			outcomes[other].result = block.ResultLinkedOperationFailed
 			s.copyAsOfHeight(&group[other], &outcomes[other].resolved)
+			if err := s.returnEscrow(&group[other], &outcomes[other].resolved); err != nil {
+				return nil, fmt.Errorf("linked operation %d: %w", other, err)
+			}
 		}
 		outcomes[index].result = result
 		break
@@ -55,7 +58,7 @@ func (s *State) executeGroup(group []block.Operation, prepare func(*block.Operat
 
 func (s *State) replayGroup(group []block.Operation) error {
 	for index := range group {
-		if err := group[index].Validate(); err != nil {
+		if err := s.validateOperation(&group[index]); err != nil {
 			return fmt.Errorf("linked operation %d: %w", index, err)
 		}
 	}

@@ -3,7 +3,6 @@ package state
 import (
 	"iter"
 	"maps"
-	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
@@ -92,7 +91,11 @@ func (b *Builder) forkState(base *State) *State {
 
 // runOnFork returns the zero Rejection also if group is not valid on fork, as when that lacks one of its accounts.
 func (b *Builder) runOnFork(fork *State, group []block.Operation) Rejection {
-	outcomes, err := fork.executeGroup(slices.Clone(group), func(member *block.Operation) {
+	group, err := b.claimEscrowsInFork(fork, group)
+	if err != nil {
+		return Rejection{}
+	}
+	outcomes, err := fork.executeGroup(group, func(member *block.Operation) {
 		if !member.Kind.EndsHold() && !member.Kind.ResolvesDiversion() {
 			return
 		}

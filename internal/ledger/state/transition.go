@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -65,7 +66,7 @@ func (s *State) replayBody(body *block.Body) error {
 			if err := s.consumeSegment(segments[0].InboxSegment); err != nil {
 				return err
 			}
-			count, err := s.replayDiversions(body.Operations[position:])
+			count, err := s.replayConsequences(body.Operations[position:])
 			if err != nil {
 				return fmt.Errorf("after the inbox segment of height %d: %w", segments[0].Height, err)
 			}
@@ -80,9 +81,9 @@ func (s *State) replayBody(body *block.Body) error {
 		}
 		count, err := s.replayNext(body.Operations[position:])
 		if err == nil && len(s.unrecorded) > 0 {
-			var diversionCount int
-			diversionCount, err = s.replayDiversions(body.Operations[position+count:])
-			count += diversionCount
+			var consequenceCount int
+			consequenceCount, err = s.replayConsequences(body.Operations[position+count:])
+			count += consequenceCount
 		}
 		if operation := &body.Operations[position]; err != nil {
 			return fmt.Errorf("operation %d (id %s from %d): %w", position, operation.ID, operation.From, err)
@@ -101,7 +102,7 @@ func (s *State) replayNext(operations []block.Operation) (int, error) {
 		return count, s.replayGroup(operations[:count])
 	}
 	operation := &operations[0]
-	if err := operation.Validate(); err != nil {
+	if err := s.validateOperation(operation); err != nil {
 		return 0, err
 	}
 	var actual outcome
@@ -109,6 +110,17 @@ func (s *State) replayNext(operations []block.Operation) (int, error) {
 		return 0, err
 	}
 	return 1, actual.compareRecorded(operation)
+}
+
+// validateOperation checks the rules for an operation of a block that need no state.
+func (s *State) validateOperation(operation *block.Operation) error {
+	if err := operation.Validate(); err != nil || operation.Details == nil {
+		return err
+	}
+	if operation.GetStage() == block.StageFailed {
+		return fmt.Errorf("no block may have stage %d", block.StageFailed)
+	}
+	return operation.ValidateStage(s.shardCount)
 }
 
 func (o *outcome) compareRecorded(operation *block.Operation) error {
@@ -129,7 +141,7 @@ func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err e
 		return err
 	}
 	s.copyAsOfHeight(operation, &actual.resolved)
-	return s.describeOpenHold(operation, &actual.resolved)
+	return cmp.Or(s.describeOpenHold(operation, &actual.resolved), s.returnEscrow(operation, &actual.resolved))
 }
 
 // copyAsOfHeight records the leader's input for a rejected operation.
@@ -141,7 +153,7 @@ func (s *State) copyAsOfHeight(rejected *block.Operation, resolved *block.Resolv
 
 // executeOperation runs a valid operation and fills resolved, which must be zero. Of the operation's
 // own Resolved it reads only what the state cannot supply: a refund's amounts, inherited text, the slot
-// of a hold to end, and an unknown payee.
+// of a hold or an escrow to end, and an unknown payee.
 func (s *State) executeOperation(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
 	details := operation.GetDetails()
 	switch operation.Kind {
@@ -159,6 +171,9 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		}
 	default:
 	}
+	if details.Stage == block.StagePayout {
+		return s.executePayout(operation, resolved)
+	}
 	index, err := s.findAccount(operation.From)
 	if err != nil {
 		return 0, err
@@ -166,15 +181,8 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 	if s.hasExpired(details.ExpiresAt) {
 		return block.ResultExpired, nil
 	}
-	if payee := details.Resolved.UnknownPayee; payee != 0 {
-		if s.settings.Format < block.Format5 || !operation.HasPayee(payee) {
-			return 0, fmt.Errorf("unknown payee %d is not a payee of the operation, or format %s has no such verdict", payee, s.settings.Format)
-		}
-		resolved.UnknownPayee = payee
-		return block.ResultUnknownPayee, nil
-	}
-	if !operation.HasOnlyGenesisAccounts(s.shardCount) {
-		if result, err := s.checkNamedAccounts(operation, resolved); err != nil || result != block.ResultOK {
+	if details.Resolved.UnknownPayee != 0 || !operation.HasOnlyGenesisAccounts(s.shardCount) {
+		if result, err := s.checkPayees(operation, resolved); err != nil || result != block.ResultOK {
 			return result, err
 		}
 	}
@@ -192,6 +200,19 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 	default:
 		return 0, fmt.Errorf("kind %s has no cause in the block", operation.Kind)
 	}
+}
+
+// checkPayees applies the leader's verdict of an unknown payee, and then checkNamedAccounts.
+func (s *State) checkPayees(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
+	payee := operation.GetDetails().Resolved.UnknownPayee
+	switch {
+	case payee == 0:
+		return s.checkNamedAccounts(operation, resolved)
+	case s.settings.Format < block.Format5 || !operation.HasPayee(payee):
+		return 0, fmt.Errorf("unknown payee %d is not a payee of the operation, or format %s has no such verdict", payee, s.settings.Format)
+	}
+	resolved.UnknownPayee = payee
+	return block.ResultUnknownPayee, nil
 }
 
 func (s *State) hasExpired(expiresAt block.Timestamp) bool {
@@ -251,6 +272,10 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	}
 	if !s.debitAccount(&payer, operation.Amount) {
 		return block.ResultExceedsDebtLimit, nil
+	}
+	if operation.GetStage() == block.StageEscrow {
+		s.fundEscrow(operation.Details, &payer, resolved)
+		return block.ResultOK, nil
 	}
 	resolved.SendsTarget = operation.Kind == block.KindRefund && s.settings.Format >= block.Format3
 	resolved.IsForced = isForced && s.settings.Format >= block.Format5
@@ -370,7 +395,13 @@ func (s *State) consumeSegment(segment block.InboxSegment) error {
 			s.prefetchPayees(segment.Credits[index:min(index+prefetchBatchSize, len(segment.Credits))])
 		}
 		credit := &segment.Credits[index]
-		excess, err := s.creditAccount(credit.To, credit.Amount, credit.IsForced())
+		var excess uint64
+		var err error
+		if credit.Kind.ConcernsEscrow() {
+			excess, err = s.consumeEscrowCredit(credit)
+		} else {
+			excess, err = s.creditAccount(credit.To, credit.Amount, credit.IsForced())
+		}
 		if excess > 0 {
 			err = s.divertExcess(credit, excess)
 		}

@@ -133,7 +133,7 @@ func (s *State) subtractOutbox(candidate *block.RunBlock, money *assetAmounts) e
 			switch {
 			case segment.Destination == source || credit.To.Shard(shardCount) != segment.Destination:
 				return fmt.Errorf("%w: a credit to account %d is addressed to shard %d", ErrInvalid, credit.To, segment.Destination)
-			case !s.HasAccount(credit.To):
+			case credit.Kind == block.KindEscrow && !credit.To.IsEscrow(shardCount), credit.Kind != block.KindEscrow && !s.HasAccount(credit.To):
 				return fmt.Errorf("%w: payee %d does not exist", ErrInvalid, credit.To)
 			case credit.From == 0 || credit.From.Shard(shardCount) != source:
 				return fmt.Errorf("%w: payer %d is not an account of the shard", ErrInvalid, credit.From)

@@ -204,7 +204,8 @@ func (a *admission) checkNewBlock(weightLimit int) Cause {
 
 // checkFields makes the checks that need no state.
 func (a *admission) checkFields(operation *block.Operation) bool {
-	return operation.Validate() == nil && operation.Kind.HasID() && int(operation.GetDetails().ReservedShard) < len(a.env.View.Shards) &&
+	return operation.Validate() == nil && (operation.Details == nil || operation.ValidateStage(len(a.env.View.Shards)) == nil) &&
+		operation.Kind.HasID() && int(operation.GetDetails().ReservedShard) < len(a.env.View.Shards) &&
 		operation.Shard(len(a.env.View.Shards)) == a.env.Shard && operation.GetDetails().Resolved == block.Resolved{} &&
 		(!operation.Kind.ResolvesDiversion() || operation.From.IsOverflow(len(a.env.View.Shards)))
 }
@@ -225,6 +226,9 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 	if operation.From.IsOverflow(len(a.env.View.Shards)) && a.env.recordsFailures() {
 		return a.checkOverflowRequest(operation)
 	}
+	if details.Stage >= block.StagePayout {
+		return a.checkPayees(forward, index)
+	}
 	isTreasury := details.Treasury
 	if operation.Kind.HasPayer() {
 		if !a.env.View.HasAccount(operation.From) {
@@ -241,7 +245,15 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 		return verdict{CauseUnknownAccount, operation.To}
 	case operation.Kind == block.KindReserveReference:
 		return verdict{}
+	case details.Stage == block.StageEscrow:
+		return cmp.Or(a.checkPayees(forward, index), a.checkInbox(details.EscrowAccount))
 	}
+	return a.checkPayees(forward, index)
+}
+
+func (a *admission) checkPayees(forward *Forward, index int) verdict {
+	operation := &forward.Operations[index]
+	details := operation.GetDetails()
 	// A hold's payee is paid even if it has been closed since.
 	var holdPayee block.AccountID
 	if operation.Kind == block.KindCapture {
@@ -275,7 +287,7 @@ func (a *admission) checkOverflowRequest(operation *block.Operation) verdict {
 // debt. No other shard knows the debt after every accepted repayment: see journal/repayments-overpay-closed-account.md.
 func (a *admission) isRepayment(operation *block.Operation) bool {
 	view := cmp.Or(a.env.NodeView, a.env.View)
-	return operation.GetDetails().Force && operation.To.Shard(len(view.Shards)) == a.env.Shard && a.env.View.HasAccount(operation.To) &&
+	return operation.GetDetails().Force && operation.GetStage() != block.StageEscrow && operation.To.Shard(len(view.Shards)) == a.env.Shard && a.env.View.HasAccount(operation.To) &&
 		view.IsClosed(operation.To)
 }
 
@@ -292,7 +304,6 @@ func (a *admission) findUnknownPayee(operation *block.Operation) block.AccountID
 	return 0
 }
 
-// checkPayee lets an inbox exceed its cap by what its shard has lately consumed, which a stalled shard has not.
 func (a *admission) checkPayee(payee block.AccountID, mayBeClosed bool) verdict {
 	if !a.env.View.HasAccount(payee) {
 		return verdict{CauseUnknownAccount, payee}
@@ -300,6 +311,11 @@ func (a *admission) checkPayee(payee block.AccountID, mayBeClosed bool) verdict 
 	if !mayBeClosed && cmp.Or(a.env.NodeView, a.env.View).IsClosed(payee) {
 		return verdict{CausePayeeClosed, payee}
 	}
+	return a.checkInbox(payee)
+}
+
+// checkInbox lets the inbox of payee's shard exceed its cap by what that has lately consumed, which a stalled shard has not.
+func (a *admission) checkInbox(payee block.AccountID) verdict {
 	shard := payee.Shard(len(a.env.View.Shards))
 	status := &a.env.View.Shards[shard]
 	if unconsumed := status.InboxEnd - status.InboxCursor; unconsumed > a.limits.inboxCredits && shard != a.env.Shard &&

@@ -43,7 +43,7 @@ func (e *executor) checkInput(waiting *request) (receipt.Receipt, progress) {
 	current, operation := waiting.call, waiting.getOperation()
 	switch input := waiting.input; {
 	case input != nil && input.Recorded != nil:
-		return e.answerDuplicate(operation, input.Recorded, input.Outcome), decided
+		return e.answerDuplicate(current, waiting.index, input.Recorded, input.Outcome), decided
 	case current.isExpired:
 		return e.refuseOperation(current, waiting.index, verdict{cause: CauseWaitTimeout}), decided
 	case input != nil && input.Outcome != receipt.Receipt{}:
@@ -81,6 +81,9 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 	} else if result != needsExecution {
 		return receipt.Receipt{}, result
 	}
+	if e.sealer.builder.LacksEscrow(&operations[0]) {
+		return receipt.Receipt{}, needsBudget // Its deadline has just given it a record.
+	}
 	if e.sealer.dependsOnLead(operations) {
 		return e.refuseOperation(current, index, verdict{cause: CauseClockLead}), decided
 	}
@@ -117,7 +120,7 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 		// If this leader is deposed, recorded may be dropped and the request may be final in a later epoch.
 		switch {
 		case isConfirmed || isResend(operation, recorded):
-			return e.answerDuplicate(operation, recorded, pending), decided
+			return e.answerDuplicate(current, index, recorded, pending), decided
 		case current.cause == CauseNone:
 			return receipt.Receipt{}, needsConfirmation
 		}
@@ -136,7 +139,11 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 	if result.cause == CauseUnknownAccount && e.env.recordsFailures() && operation.Kind.HasPayer() && result.account != operation.From {
 		admitted = needsVerdict
 	}
-	switch {
+	switch lacksEscrow := e.sealer.builder.LacksEscrow(operation); {
+	case !isConfirmed && lacksEscrow && result.cause < CauseDiskLow:
+		return receipt.Receipt{}, needsConfirmation
+	case lacksEscrow && result.cause < CauseDiskLow: // Only the loss of ordered blocks can cause this.
+		return e.refuseOperation(current, index, verdict{cause: CauseWaitTimeout}), decided
 	case !isConfirmed && (result.cause == CauseUnknownAccount || result.cause == CauseNone && e.env.IsViewStale):
 		return receipt.Receipt{}, needsConfirmation
 	case result.cause != CauseNone && admitted != needsVerdict:
@@ -192,8 +199,11 @@ func isResend(request, recorded *block.Operation) bool {
 	return request.Kind == block.KindCancel || recorded.Kind == block.KindCancel || request.IsSameRequest(recorded)
 }
 
-func (e *executor) answerDuplicate(request, recorded *block.Operation, outcome receipt.Receipt) receipt.Receipt {
-	if isResend(request, recorded) {
+func (e *executor) answerDuplicate(current *call, index int, recorded *block.Operation, outcome receipt.Receipt) receipt.Receipt {
+	if denial := e.checkEscrowCancellation(current, index, &outcome); denial.cause != CauseNone {
+		return e.refuseOperation(current, index, denial)
+	}
+	if isResend(&current.Operations[index], recorded) {
 		return outcome
 	}
 	e.env.ready.RefusalCounts[CauseConflict]++

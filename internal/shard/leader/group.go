@@ -72,6 +72,10 @@ func (e *executor) decideGroup(g *group) progress {
 	var lacking progress
 	var fresh []int
 	for position, member := range g.members {
+		if member.getOperation().GetStage() == block.StageFailed {
+			answers[position] = e.newFailedMemberAnswer()
+			continue
+		}
 		var result progress
 		answers[position], result = e.checkInput(member)
 		if result == needsExecution {
@@ -90,6 +94,9 @@ func (e *executor) decideGroup(g *group) progress {
 	}
 	if lacking == decided && len(fresh) > 0 {
 		lacking = e.executeFreshMembers(g, fresh, answers)
+	}
+	if lacking == decided {
+		lacking = e.returnEscrows(g, answers)
 	}
 	if lacking != decided {
 		e.env.ready.RefusalCounts = refusalCounts // The answers are discarded.
@@ -133,6 +140,8 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 		return e.refuseFreshMembers(current, fresh, answers)
 	case result != needsExecution:
 		return result
+	case e.hasLostEscrow(operations, fresh):
+		return needsBudget
 	case e.sealer.dependsOnLead(operations):
 		answers[fresh[0]] = e.refuseOperation(current, first+fresh[0], verdict{cause: CauseClockLead})
 		return e.refuseFreshMembers(current, fresh, answers)

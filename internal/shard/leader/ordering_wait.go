@@ -34,7 +34,7 @@ type payerLock struct {
 func (w *orderingWaits) findLock(operations []block.Operation, waiting *request) *payerLock {
 	for index := 0; index < len(operations) && len(w.locks) > 0; index++ {
 		lock := w.locks[operations[index].From]
-		if lock != nil && operations[index].Kind.SpendsFunds() && (waiting == nil || lock.owner != waiting.getFirstMember()) {
+		if lock != nil && operations[index].SpendsFunds() && (waiting == nil || lock.owner != waiting.getFirstMember()) {
 			return lock
 		}
 	}

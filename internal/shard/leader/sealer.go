@@ -151,7 +151,7 @@ func (s *sealer) getExpiryCutoff() block.Timestamp {
 func (s *sealer) executeOperation(operation *block.Operation, forward *Forward) receipt.Receipt {
 	position := len(s.builder.Operations())
 	s.builder.Execute(operation)
-	s.recordDiversions(position + 1)
+	s.recordConsequences(position + 1)
 	return s.recordOperation(position, forward)
 }
 
@@ -161,12 +161,12 @@ func (s *sealer) executeGroup(operations []block.Operation, forward *Forward) []
 	for index := range s.builder.ExecuteGroup(operations) {
 		answers[index] = s.recordOperation(first+index, forward)
 	}
-	s.recordDiversions(first + len(operations))
+	s.recordConsequences(first + len(operations))
 	return answers
 }
 
-// recordDiversions takes the position from which the open block has only diversions.
-func (s *sealer) recordDiversions(first int) {
+// recordConsequences takes the position from which the open block has only diversions and returns of escrows.
+func (s *sealer) recordConsequences(first int) {
 	diversions := s.builder.Operations()[first:]
 	for index := range diversions {
 		s.backlog.refunds.recordOperation(&diversions[index])
@@ -320,7 +320,7 @@ func (s *sealer) consumeInbox(weightLimit, maxWeight int) {
 		}
 		position := len(s.builder.Operations())
 		s.builder.ConsumeSegment(segment)
-		s.recordDiversions(position)
+		s.recordConsequences(position)
 		s.backlog.refunds.recordCredits(segment.Credits)
 		s.env.chargeWork(len(segment.Credits))
 	}
@@ -363,11 +363,15 @@ func (s *sealer) expireHolds() {
 	}
 }
 
-// endExpiredHolds ends the holds that are past their expiry, until the open block weighs weightLimit.
+// endExpiredHolds ends the holds and the escrows that are past their expiry, until the open block weighs weightLimit.
 func (s *sealer) endExpiredHolds(weightLimit int) {
 	for s.builder.Weight() < weightLimit {
+		position := len(s.builder.Operations())
 		if expiry, _ := s.builder.NextHoldExpiry(); expiry > s.getExpiryCutoff() || !s.builder.ExpireNextHold() {
 			return
+		}
+		if s.builder.Operations()[position].Kind.HasID() { // An escrow ends with a cancellation.
+			s.backlog.recordOperation(position)
 		}
 		s.env.chargeWork(1)
 	}

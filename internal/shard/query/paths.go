@@ -25,7 +25,11 @@ func (r *reader) visitOwnRecords(query *wire.OperationQuery, visit func(store.Re
 // proveOperation answers without a path if no operation with the query's key is ordered at the reader's height.
 func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.ShardAnswer, error) {
 	var found *store.Record
-	err := r.visitOwnRecords(query, func(record store.Record) { found = &record })
+	err := r.visitOwnRecords(query, func(record store.Record) {
+		if record.Operation != nil {
+			found = &record
+		}
+	})
 	if err != nil || found == nil {
 		return new(wire.ShardAnswer), err
 	}

@@ -269,7 +269,7 @@ func (s *statementScan) addBlockPart(part *store.BlockPart) {
 	for index := range part.Operations {
 		operation := &part.Operations[index]
 		operation.VisitPayments(func(to block.AccountID, amount uint64) {
-			if operation.From == s.account || to == s.account {
+			if operation.GetDebitedAccount() == s.account || to == s.account {
 				payment := operation.NewCredit(to, amount)
 				s.addPayment(&payment, part.Height, part.Timestamp)
 			}
@@ -296,7 +296,7 @@ func (s *statementScan) addPayment(payment *block.Credit, height block.Height, t
 	}
 	labels := payment.GetLabels()
 	entry.Code, entry.ExternalId = uint32(labels.Code), labels.ExternalID
-	if payment.From == s.account {
+	if payment.To != s.account {
 		entry.Counterparty, entry.Amount = uint64(payment.To), -entry.Amount
 	}
 	if targetID := payment.GetDetails().TargetID; targetID != (block.OperationID{}) {

@@ -81,16 +81,22 @@ func (r *reader) sumTotals(query *wire.TotalsQuery) ([]*wire.Total, error) {
 	isSelected := func(asset block.AssetID) bool {
 		return (query.Asset == nil || query.GetAsset() == uint32(asset)) && len(totals) <= MaxTotals
 	}
+	// An escrow may be the first that the shard sees of an asset.
+	for _, payee := range payees {
+		if block.IsSystemIndex(payee) && isSelected(block.GetIndexAsset(payee)) {
+			totals.addSystemAccounts(payee, []state.Balance{{Net: int64(incoming[payee])}})
+		}
+	}
 	err = r.view.Store.VisitBalancesAt(r.number, isSelected, func(firstIndex uint64, balances []state.Balance) {
+		if block.IsSystemIndex(firstIndex) {
+			totals.addSystemAccounts(firstIndex, balances)
+			return
+		}
 		position, _ := slices.BinarySearch(payees, firstIndex)
 		for ; position < len(payees) && payees[position]-firstIndex < uint64(len(balances)); position++ {
 			balances[payees[position]-firstIndex].Net += int64(incoming[payees[position]])
 		}
-		if block.IsSystemIndex(firstIndex) {
-			totals.addSystemAccounts(firstIndex, balances)
-		} else {
-			totals.addAccounts(block.GetIndexAsset(firstIndex), balances)
-		}
+		totals.addAccounts(block.GetIndexAsset(firstIndex), balances)
 	})
 	return totals.List()[:min(len(totals), MaxTotals+1)], err
 }

@@ -97,7 +97,7 @@ func (t *locatorTable) setRecords(entries []index.Entry, body *block.Body, recor
 	for ; position < len(body.Operations); position++ {
 		operation := &body.Operations[position]
 		operation.VisitPayments(func(to block.AccountID, _ uint64) {
-			addAccount(operation.From)
+			addAccount(operation.GetDebitedAccount())
 			addAccount(to)
 		})
 	}

@@ -61,15 +61,19 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 		}
 	}
 	addPayment := func(payment *block.Credit) {
-		addTerm(payment.From, payment.Reference)
+		debited := payment.GetDebitedAccount()
+		addTerm(debited, payment.Reference)
 		addTerm(payment.To, payment.Reference)
 		externalID := payment.GetLabels().ExternalID
-		addTerm(payment.From, externalID)
+		addTerm(debited, externalID)
 		addTerm(payment.To, externalID)
 		if _, isTimeOrdered := computeTimePrefix(&payment.ID); !isTimeOrdered && payment.Kind.HasID() {
 			addTerm(payment.To, string(payment.ID[:]))
 		}
-		if payment.Kind.ConcernsDiversion() {
+		if debited != payment.From {
+			addTerm(debited, string(payment.ID[:]))
+		}
+		if payment.Kind.ConcernsDiversion() || payment.Kind == block.KindReturnEscrow {
 			paymentID := payment.GetDetails().TargetID
 			addTerm(payment.From, string(paymentID[:]))
 			addTerm(payment.To, string(paymentID[:]))
@@ -80,7 +84,8 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 		}
 	}
 	for position := range body.Operations {
-		if operation := &body.Operations[position]; hasTerms(&operation.ID, operation.Reference, operation.Kind) || operation.GetLabels().ExternalID != "" {
+		if operation := &body.Operations[position]; hasTerms(&operation.ID, operation.Reference, operation.Kind) || operation.GetLabels().ExternalID != "" ||
+			operation.GetStage() == block.StagePayout {
 			operation.VisitPayments(func(to block.AccountID, amount uint64) {
 				payment := operation.NewCredit(to, amount)
 				addPayment(&payment)
@@ -101,7 +106,7 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 // hasTerms is the whole cost of the search for a plain transfer.
 func hasTerms(id *block.OperationID, reference string, kind block.Kind) bool {
 	_, isTimeOrdered := computeTimePrefix(id)
-	return !isTimeOrdered || reference != "" || kind == block.KindCapture || kind.ConcernsDiversion()
+	return !isTimeOrdered || reference != "" || kind == block.KindCapture || kind.ConcernsDiversion() || kind == block.KindReturnEscrow
 }
 
 // SearchBlocks is ListAccountBlocks for the blocks that have a payment which search selects. It may return

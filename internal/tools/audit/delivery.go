@@ -46,7 +46,7 @@ func (d *deliveryChecker) checkBlock(ordered *orderedBlock) error {
 	for _, segment := range ordered.outbox {
 		for index := range segment.Credits {
 			credit := &segment.Credits[index]
-			if !d.shards[segment.Destination].HasIndex(credit.To.Index(len(d.shards))) {
+			if !credit.To.IsEscrow(len(d.shards)) && !d.shards[segment.Destination].HasIndex(credit.To.Index(len(d.shards))) {
 				return fmt.Errorf("operation %s from %d pays account %d, which does not exist", credit.ID, credit.From, credit.To)
 			}
 			d.incomingMoney[credit.To.Asset(len(d.shards))] += credit.Amount

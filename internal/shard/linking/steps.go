@@ -1,0 +1,196 @@
+package linking
+
+import (
+	"cmp"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+// A router keeps the order of one payer's operations within what it is given at once. So a step starts either together with its
+// payers' earlier steps, or after they have their outcomes. A remote member takes its place in its payer's order with its escrow.
+
+type stepKind uint8
+
+const (
+	// localStep is an operation, or a group whose payers are on one shard.
+	localStep stepKind = iota
+	// escrowStep is a remote member in block.StageEscrow.
+	escrowStep
+	// groupStep is a group with remote members, on its coordinator. It follows their steps.
+	groupStep
+	// cancellationStep ends the escrow that a cancellation has found.
+	cancellationStep
+)
+
+// step is the part of a call that one shard decides at once: the operations from first to before end.
+type step struct {
+	kind       stepKind
+	first, end int
+	// coordinator and hash are those of the group of an escrowStep or a groupStep, and escrowCount counts the latter's remote members.
+	coordinator block.ShardID
+	hash        block.GroupHash
+	escrowCount int
+	// A step waits until isStarted is set, and then runs until openCount is 0.
+	isStarted bool
+	openCount int
+}
+
+func (s *step) isFinished() bool { return s.isStarted && s.openCount == 0 }
+
+func (s *submission) addStep(added step) {
+	s.steps, s.waitingCount = append(s.steps, added), s.waitingCount+1
+}
+
+func (s *submission) planSteps() {
+	shardCount := s.routes.ShardCount
+	for first, end := 0, 0; first < len(s.operations); first = end {
+		end += block.CountLinked(s.operations[first:])
+		group := s.operations[first:end]
+		if !block.HasRemoteMember(group, shardCount) {
+			s.addStep(step{kind: localStep, first: first, end: end})
+			continue
+		}
+		whole := step{kind: groupStep, first: first, end: end, coordinator: group[0].From.Shard(shardCount), hash: block.HashGroup(group)}
+		for index := first; index < end; index++ {
+			if s.isRemote(&whole, index) {
+				s.addStep(step{kind: escrowStep, first: index, end: index + 1, coordinator: whole.coordinator, hash: whole.hash})
+				whole.escrowCount++
+			}
+		}
+		s.addStep(whole)
+	}
+}
+
+// isRemote reports whether current runs the operation at index on another shard than its payer's.
+func (s *submission) isRemote(current *step, index int) bool {
+	return current.kind == cancellationStep || current.kind == groupStep && s.operations[index].From.Shard(s.routes.ShardCount) != current.coordinator
+}
+
+// obstacle is what keeps a step from starting. The zero value is none.
+type obstacle struct {
+	// isDelayed means that a step which it must follow has not finished.
+	isDelayed bool
+	// refusal is set if such a step may run only in a resend. This one must then not run either.
+	refusal receipt.Refusal
+	// unknownPayer is the cause of receipt.RefusalLinked.
+	unknownPayer block.AccountID
+}
+
+func (o *obstacle) add(other obstacle) {
+	o.isDelayed, o.refusal, o.unknownPayer = o.isDelayed || other.isDelayed, max(o.refusal, other.refusal), cmp.Or(o.unknownPayer, other.unknownPayer)
+}
+
+// findObstacle returns what the last receipt of an operation of payer means for the steps that must follow it.
+func findObstacle(payer block.AccountID, answer *receipt.Receipt) obstacle {
+	switch unknownPayer := answer.GetUnknownPayer(payer); {
+	case answer.Refusal.IsTemporary():
+		return obstacle{refusal: answer.Refusal}
+	case unknownPayer != 0:
+		return obstacle{refusal: receipt.RefusalLinked, unknownPayer: unknownPayer}
+	case answer.Status.IsOrdered() || answer.Status == receipt.StatusRefused:
+		return obstacle{}
+	}
+	return obstacle{refusal: receipt.RefusalUnavailable}
+}
+
+// startSteps returns the operations of the waiting steps that can start now, and refuses those that never can.
+func (s *submission) startSteps(hasTime bool) (next batch) {
+	if s.waitingCount == 0 {
+		return batch{}
+	}
+	obstacles := make(map[block.AccountID]obstacle)
+	for position := range s.steps {
+		current := &s.steps[position]
+		if !current.isStarted {
+			switch found := s.sumObstacles(position, obstacles); {
+			case found.isDelayed:
+			case found.refusal != receipt.RefusalNone:
+				s.refuseStep(current, found)
+			case !hasTime:
+				s.refuseStep(current, obstacle{refusal: receipt.RefusalUnavailable})
+			default:
+				s.startStep(position, &next)
+				continue
+			}
+		}
+		for index := current.first; index < current.end; index++ {
+			payer, added := s.operations[index].From, obstacle{isDelayed: true}
+			if current.isFinished() {
+				added = findObstacle(payer, &s.members[index].answer)
+			}
+			if payer != 0 && added != (obstacle{}) && !s.isRemote(current, index) {
+				added.add(obstacles[payer])
+				obstacles[payer] = added
+			}
+		}
+	}
+	return next
+}
+
+// sumObstacles takes those that the earlier steps have left for each payer.
+func (s *submission) sumObstacles(position int, obstacles map[block.AccountID]obstacle) (sum obstacle) {
+	current := &s.steps[position]
+	for index := current.first; index < current.end; index++ {
+		if !s.isRemote(current, index) {
+			sum.add(obstacles[s.operations[index].From])
+		}
+	}
+	for _, escrow := range s.steps[position-current.escrowCount : position] {
+		// The coordinator rejects the group if a member's payer is unknown, and so returns the other escrows.
+		if !escrow.isFinished() {
+			sum.isDelayed = true
+		} else if found := findObstacle(s.operations[escrow.first].From, &s.members[escrow.first].answer); found.refusal.IsTemporary() {
+			sum.add(found)
+		}
+	}
+	return sum
+}
+
+func (s *submission) refuseStep(current *step, cause obstacle) {
+	current.isStarted = true
+	s.waitingCount--
+	for index := current.first; index < current.end; index++ {
+		answer, payer := &s.members[index].answer, s.operations[index].From
+		// A remote member without an escrow has been reported.
+		if s.isRemote(current, index) {
+			s.reportAnswer(index, answer.ToUndecided(), true)
+			continue
+		}
+		*answer = receipt.NewRefused(payer.Shard(s.routes.ShardCount), cause.refusal)
+		if cause.refusal == receipt.RefusalLinked {
+			answer.Account = cause.unknownPayer
+			if payer == cause.unknownPayer {
+				answer.Refusal = receipt.RefusalUnknownAccount
+			}
+		}
+		s.reportAnswer(index, *answer, true)
+	}
+}
+
+func (s *submission) startStep(position int, next *batch) {
+	current := &s.steps[position]
+	current.isStarted, current.openCount = true, current.end-current.first
+	s.waitingCount--
+	for index := current.first; index < current.end; index++ {
+		next.operations, next.targets = append(next.operations, s.buildOperation(current, index)), append(next.targets, target{position, index})
+	}
+}
+
+// buildOperation returns the operation at index as current runs it.
+func (s *submission) buildOperation(current *step, index int) block.Operation {
+	operation, answer, stage := &s.operations[index], &s.members[index].answer, block.StageFailed
+	switch {
+	case current.kind == cancellationStep:
+		cancellation := block.NewEscrowCancellation(operation.Key(), answer.Account)
+		cancellation.Caller = operation.Caller
+		return cancellation
+	case current.kind == escrowStep:
+		stage = block.StageEscrow
+	case !s.isRemote(current, index):
+		return *operation
+	case answer.IsEscrow:
+		stage = block.StagePayout
+	}
+	return operation.WithStage(stage, current.coordinator, current.hash, s.routes.ShardCount)
+}

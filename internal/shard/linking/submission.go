@@ -1,0 +1,137 @@
+// Package linking carries linked groups whose payers are on several shards through the stages of block/escrow.go, on the node that
+// has their call. It keeps nothing that must survive: a resend repeats the same steps, each of which a shard runs once, and a
+// coordinator returns by itself the escrows of a group that nobody completes.
+package linking
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/router"
+)
+
+// Routes reaches the shards. Its functions are safe for concurrent use, and never block.
+type Routes struct {
+	ShardCount int
+	GetTime    func() time.Time
+	// Route sends each operation to the router of its Shard, and otherwise has the contract of Submit.
+	Route func(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update))
+	// LookUpIn is router.Router.Lookup of shard.
+	LookUpIn func(shard block.ShardID, lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt))
+}
+
+// Submit runs the operations of one call. deliver is called concurrently, possibly before Submit returns, and must not keep its
+// argument. Each operation gets exactly one update with Last set, within options.Timeout.
+func (r *Routes) Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
+	hasRemoteMember, hasCancellation := false, false
+	for first, count := 0, 0; first < len(operations); first += count {
+		count = block.CountLinked(operations[first:])
+		hasRemoteMember = hasRemoteMember || count > 1 && block.HasRemoteMember(operations[first:first+count], r.ShardCount)
+		hasCancellation = hasCancellation || operations[first].Kind == block.KindCancel
+	}
+	if !hasRemoteMember && !hasCancellation {
+		r.Route(operations, options, deliver)
+		return
+	}
+	s := &submission{
+		routes: r, operations: operations, options: options, wait: options.Wait, deadline: r.GetTime().Add(options.Timeout), deliver: deliver,
+		members: make([]member, len(operations)),
+	}
+	// A later step needs the outcome of the earlier ones.
+	if hasRemoteMember && options.Wait == receipt.WaitAccepted {
+		s.options.Wait = receipt.WaitOutcome
+	}
+	s.planSteps()
+	s.routeBatch(s.startSteps(true), options.Timeout)
+}
+
+// submission is a call in progress. Its steps are in the order of the operations.
+type submission struct {
+	routes     *Routes
+	operations []block.Operation
+	// options are those of the steps, and wait is the caller's.
+	options  receipt.Options
+	wait     receipt.Wait
+	deadline time.Time
+	deliver  func([]receipt.Update)
+
+	mutex        sync.Mutex
+	steps        []step
+	waitingCount int
+	members      []member
+	// updates are not yet delivered.
+	updates []receipt.Update
+}
+
+// member is the progress of one operation.
+type member struct {
+	// answer is the last receipt from the payer's shard, or the node's own refusal.
+	answer receipt.Receipt
+	// isReported is set once the caller has the last update.
+	isReported bool
+}
+
+// batch has the operations that go to the routers together, and their targets.
+type batch struct {
+	operations []block.Operation
+	targets    []target
+}
+
+// target names the step of a routed operation, and its index in the call.
+type target struct{ step, index int }
+
+func (s *submission) routeBatch(next batch, timeout time.Duration) {
+	if len(next.operations) == 0 {
+		return
+	}
+	options := s.options
+	options.Timeout = timeout
+	s.routes.Route(next.operations, options, func(updates []receipt.Update) { s.handleUpdates(&next, updates) })
+}
+
+func (s *submission) handleUpdates(routed *batch, updates []receipt.Update) {
+	s.mutex.Lock()
+	for _, update := range updates {
+		s.recordUpdate(routed.targets[update.Index], routed.operations[update.Index].GetStage(), update)
+	}
+	timeout := s.deadline.Sub(s.routes.GetTime())
+	next := s.startSteps(timeout >= router.TickInterval)
+	if len(s.updates) > 0 {
+		s.deliver(s.updates)
+		s.updates = s.updates[:0]
+	}
+	s.mutex.Unlock()
+	s.routeBatch(next, timeout)
+}
+
+// recordUpdate takes a router's update for an operation that was routed in stage.
+func (s *submission) recordUpdate(at target, stage block.Stage, update receipt.Update) {
+	answer := update.Receipt
+	if update.Last {
+		s.steps[at.step].openCount--
+		if stage < block.StagePayout {
+			s.members[at.index].answer = answer
+		}
+	}
+	switch {
+	case stage == block.StageFailed, answer.IsEscrow && !update.Last:
+	case answer.IsEscrow && answer.Status == receipt.StatusFinal:
+		if s.operations[at.index].Kind == block.KindCancel {
+			s.addStep(step{kind: cancellationStep, first: at.index, end: at.index + 1})
+		}
+	case answer.IsEscrow, stage == block.StagePayout && !answer.Status.IsPending() && !answer.Status.IsOrdered():
+		s.reportAnswer(at.index, answer.ToUndecided(), true)
+	default:
+		s.reportAnswer(at.index, answer, update.Last)
+	}
+}
+
+func (s *submission) reportAnswer(index int, answer receipt.Receipt, isLast bool) {
+	if current := &s.members[index]; !current.isReported {
+		current.isReported = isLast || s.wait == receipt.WaitAccepted
+		s.updates = append(s.updates, receipt.Update{Index: index, Last: current.isReported, Receipt: answer})
+	}
+}
