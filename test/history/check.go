@@ -136,6 +136,7 @@ func Check(record *Record) *Verdict {
 	c.replayEvents()
 	c.checkSubmissions()
 	c.checkGroups()
+	c.checkEscrows()
 	c.checkLookups()
 	c.checkCreations()
 	c.checkReferences()

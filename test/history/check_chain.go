@@ -93,7 +93,7 @@ func (c *checker) replayEvents() {
 		if event.Height > c.record.ClosingHeight {
 			break
 		}
-		if block == nil || uint64(block.Shard) != event.Transfer.From%c.record.ShardCount || !proto.Equal(block.OrderedAt, event.Time) {
+		if block == nil || uint64(block.Shard) != getDebitedAccount(event)%c.record.ShardCount || !proto.Equal(block.OrderedAt, event.Time) {
 			c.reportViolation(RuleFeed, "event {%v} does not belong to block {%v}", event, block)
 			continue
 		}
@@ -102,6 +102,12 @@ func (c *checker) replayEvents() {
 			err = c.model.expireHold(event, block.ExecutedAt.AsTime())
 		} else if event.Transfer.Kind == api.Kind_KIND_OVERFLOW {
 			err = c.model.applyDiversion(event, c.record.getOverflowAccount(event.Transfer.From))
+		} else if event.Transfer.Kind == api.Kind_KIND_ESCROW {
+			err = c.fundEscrow(event, block.ExecutedAt.AsTime())
+		} else if event.Transfer.Kind == api.Kind_KIND_RETURN_ESCROW {
+			err = c.returnEscrow(event)
+		} else if event.EscrowAccount != nil || c.model.escrows[getKey(event.Transfer)] != nil {
+			err = c.decideEscrow(event, block.ExecutedAt.AsTime())
 		} else if cause := c.findCause(event); cause != nil {
 			knownHeight := c.getKnownHeight(cause.call.Start)
 			if event.Height <= knownHeight {

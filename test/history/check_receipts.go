@@ -36,7 +36,7 @@ func (c *checker) checkContradictions() {
 		for _, receipt := range list {
 			if outcome := list[index]; isOrdered(receipt.Status) && (receipt.Status != outcome.Status || receipt.Height != outcome.Height) {
 				c.reportViolation(RuleFinality, "receipt {%v} contradicts {%v}", receipt, outcome)
-			} else if receipt.Status == api.Status_STATUS_DROPPED && outcome.Epoch <= receipt.Epoch {
+			} else if receipt.Status == api.Status_STATUS_DROPPED && outcome.Shard == receipt.Shard && outcome.Epoch <= receipt.Epoch {
 				c.reportViolation(RuleAcceptance, "receipt {%v} contradicts {%v}", receipt, outcome)
 			}
 		}
@@ -53,7 +53,7 @@ func (c *checker) checkSubmissions() {
 				c.checkSubmissionReceipt(s, receipt)
 			}
 			// Another submission of the same key could have run first.
-			if event := c.outcomes[key]; event != nil && len(c.submissions[key]) == 1 {
+			if event := c.getFirstEvent(key); event != nil && len(c.submissions[key]) == 1 {
 				if previous := previousEvents[key.from]; previous != nil && compareEvents(previous, event) > 0 {
 					c.reportViolation(RuleBatchOrder, "%v: {%v} precedes {%v} in the request", s.call, previous, event)
 				}
@@ -66,10 +66,14 @@ func (c *checker) checkSubmissions() {
 // checkReceipt verifies what a status means in submissions and lookups alike.
 func (c *checker) checkReceipt(call *Call, key operationKey, receipt *api.Receipt) {
 	c.incrementCount("receipts", strings.TrimPrefix(receipt.Status.String(), "STATUS_"))
-	if getKey(receipt) != key || uint64(receipt.Shard) != key.from%c.record.ShardCount {
+	// The payer's shard of a member with an escrow has answered only about blocks that were dropped.
+	event, isDecidingShard := c.outcomes[key], uint64(receipt.Shard) == c.model.getDecidingShard(key)
+	if !isDecidingShard {
+		event = c.getFirstEvent(key)
+	}
+	if getKey(receipt) != key || !isDecidingShard && (uint64(receipt.Shard) != key.from%c.record.ShardCount || isOrdered(receipt.Status)) {
 		c.reportViolation(RuleProtocol, "%v: receipt {%v} does not belong to key %v", call, receipt, key)
 	}
-	event := c.outcomes[key]
 	block := c.blocks[event.GetHeight()]
 	if isPending(receipt.Status) {
 		c.checkPendingBlock(call, receipt, event)

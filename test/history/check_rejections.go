@@ -58,7 +58,7 @@ func (m *model) checkCauseAt(reason string, cause *submission, height uint64) er
 	payer, isShown := m.getVersion(request.From, height), false
 	switch reason {
 	case "insufficient_funds":
-		isShown = int64(request.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held+cause.sumEarlierMembers()
+		isShown = int64(request.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held+cause.sumEarlierMembers(m.shardCount)
 	case "account_not_empty":
 		isShown = payer.balance != 0 || payer.held != 0
 	case "payment_not_found":
@@ -74,14 +74,17 @@ func (m *model) checkCauseAt(reason string, cause *submission, height uint64) er
 }
 
 // listEarlierMembers returns the members of the group that had run, and were undone, when s failed. The workload's groups have
-// only payments.
-func (s *submission) listEarlierMembers() []*submission {
+// only payments. A remote member runs alone.
+func (s *submission) listEarlierMembers(shardCount uint64) []*submission {
+	if s.isRemote(shardCount) {
+		return nil
+	}
 	return s.group[:max(0, slices.Index(s.group, s))]
 }
 
 // sumEarlierMembers returns what listEarlierMembers add to the balance of the payer of s.
-func (s *submission) sumEarlierMembers() (change int64) {
-	for _, member := range s.listEarlierMembers() {
+func (s *submission) sumEarlierMembers(shardCount uint64) (change int64) {
+	for _, member := range s.listEarlierMembers(shardCount) {
 		for _, credit := range listCredits(member.request) {
 			if credit.To == s.request.From {
 				change += int64(credit.Amount)

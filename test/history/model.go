@@ -114,6 +114,7 @@ type model struct {
 	paymentHeights map[paymentKey]uint64
 	// refunds has each payment's final refunds.
 	refunds map[operationKey][]*api.TransferEvent
+	escrows map[operationKey]*escrow
 }
 
 func newModel(record *Record) *model {
@@ -121,7 +122,7 @@ func newModel(record *Record) *model {
 		shardCount: record.ShardCount, getAsset: record.getAsset, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
 		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{}, holdRestarts: map[operationKey]int{},
-		diverted: map[paymentKey]int64{}, cappedAccount: record.CappedAccount,
+		diverted: map[paymentKey]int64{}, cappedAccount: record.CappedAccount, escrows: map[operationKey]*escrow{},
 	}
 	for _, account := range record.Accounts {
 		m.addVersion(account, record.OpeningHeight).balance = openingBalance
@@ -157,7 +158,7 @@ func (m *model) listEntries(account, fromHeight, toHeight uint64) []*api.Entry {
 
 // getIncomingAmount returns the amount of an entry that another shard sent, and 0 for any other entry.
 func (m *model) getIncomingAmount(account uint64, entry *api.Entry) int64 {
-	if entry.From%m.shardCount == account%m.shardCount {
+	if entry.Kind == api.Kind_KIND_ESCROW || m.getDecidingShard(getKey(entry)) == account%m.shardCount {
 		return 0
 	}
 	return entry.Amount
@@ -281,8 +282,8 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 	for _, entry := range m.listEntries(request.From, knownHeight+1, event.Height) {
 		payer.balance -= m.getIncomingAmount(request.From, entry)
 	}
-	payer.balance += cause.sumEarlierMembers()
-	for _, member := range cause.listEarlierMembers() {
+	payer.balance += cause.sumEarlierMembers(m.shardCount)
+	for _, member := range cause.listEarlierMembers(m.shardCount) {
 		if member.request.From == request.From {
 			m.addDailyDebit(&payer, member.request, event, executedAt)
 		}
@@ -294,10 +295,11 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 	if request.Kind == api.Kind_KIND_RELEASE_OVERFLOW && int64(request.Amount)+m.getVersion(request.To, event.Height).balance > cappedBalance {
 		reasons = append(reasons, "exceeds_credit_limit")
 	}
-	if request.Kind == api.Kind_KIND_REFUND && request.From%m.shardCount != request.To%m.shardCount && m.paymentHeights[getRefundedPayment(request)] > knownHeight {
+	if request.Kind == api.Kind_KIND_REFUND && request.From%m.shardCount != m.getDecidingShard(getRefundedPayment(request).payment) &&
+		m.paymentHeights[getRefundedPayment(request)] > knownHeight {
 		reasons = append(reasons, "payment_not_found")
 	}
-	if cause.group != nil {
+	if cause.group != nil && !cause.isRemote(m.shardCount) {
 		reasons = append(reasons, linkedFailure)
 	}
 	if !slices.Contains(reasons, event.Reason) {
@@ -348,9 +350,10 @@ func (m *model) moveMoney(event *api.TransferEvent) {
 		})
 	}
 	for _, credit := range listCredits(transfer) {
-		addEntry(transfer.From, credit.To, -int64(credit.Amount))
+		addEntry(getDebitedAccount(event), credit.To, -int64(credit.Amount))
 		addEntry(credit.To, transfer.From, int64(credit.Amount))
 		switch {
+		case transfer.Kind == api.Kind_KIND_ESCROW || transfer.Kind == api.Kind_KIND_RETURN_ESCROW:
 		case transfer.Counterparty != nil:
 			m.moveDiverted(transfer)
 		case transfer.Kind == api.Kind_KIND_REFUND:

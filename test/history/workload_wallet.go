@@ -3,13 +3,17 @@ package history
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
 const maxGroupSize = 4
 
-// linkedGroup is payments whose payers share a shard.
+// escrowLifetime bounds how long Finish waits for an abandoned group.
+const escrowLifetime = 8 * time.Second
+
+// linkedGroup is payments that succeed together.
 type linkedGroup struct{ members []*api.Transfer }
 
 // drawGroup returns a new or a recent group. A member's payer is often the previous one's payer or payee.
@@ -21,8 +25,13 @@ func (w *Workload) drawGroup() *linkedGroup {
 	if len(w.record.AssetAccounts) > 0 && rand.IntN(5) == 0 {
 		group.members, size = w.drawExchange(), 0
 	}
+	maySpanShards := w.record.OpeningVersion >= firstAsOfVersion && rand.IntN(2) == 0
 	for index := range size {
 		member := &api.Transfer{Id: newID(), From: payer, To: w.drawPayee(payer), Amount: 1 + drawAmount()/3, Linked: index < size-1}
+		// changeLimits changes the last two accounts.
+		if remote := drawElement(w.accounts[:len(w.accounts)-2]); index > 0 && maySpanShards && rand.IntN(3) > 0 {
+			member.From, member.To, member.ExpiresAt = remote, w.drawPayee(remote), newExpiry(escrowLifetime)
+		}
 		group.members = append(group.members, member)
 		if next := drawElement([]uint64{member.To, drawElement(w.accounts)}); next%w.record.ShardCount == payer%w.record.ShardCount {
 			payer = next

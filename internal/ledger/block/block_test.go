@@ -204,7 +204,7 @@ func TestValidateNamesFieldAndValue(t *testing.T) {
 func TestValidateGroupNamesTheConflict(t *testing.T) {
 	first := Operation{ID: OperationID{1}, From: 1, Kind: KindRefund, Details: &Details{Target: Key{2, OperationID{9}}}}
 	for expected, second := range map[string]Operation{
-		"account 2 on shard 2":  {ID: OperationID{2}, From: 2},
+		"kind hold is not allowed for a linked transfer from 2": {ID: OperationID{2}, From: 2, Kind: KindHold},
 		"appears twice":         {ID: first.ID, From: 1},
 		"to which it is linked": {ID: OperationID{2}, From: 1, Kind: KindVoid, Details: &Details{Target: first.Key()}},
 		"the same payment":      {ID: OperationID{2}, From: 1, Kind: KindRefund, Details: first.Details},

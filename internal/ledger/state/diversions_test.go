@@ -31,9 +31,9 @@ func TestCheatingAroundADiversionIsRefused(t *testing.T) {
 		name, expected string
 		cheat          func(*state.Builder)
 	}{
-		{"record another amount", "lacks the diversion", func(b *state.Builder) { b.Operations()[1].Amount-- }},
-		{"record another payer", "lacks the diversion", func(b *state.Builder) { b.Operations()[1].Details.Resolved.Account = 129 }},
-		{"omit the record", "lacks the diversion", func(b *state.Builder) {
+		{"record another amount", "lacks the overflow", func(b *state.Builder) { b.Operations()[1].Amount-- }},
+		{"record another payer", "lacks the overflow", func(b *state.Builder) { b.Operations()[1].Details.Resolved.Account = 129 }},
+		{"omit the record", "lacks the overflow", func(b *state.Builder) {
 			transfer := executeTransfer(b, 1, 2, 1)
 			b.Operations()[1] = *transfer
 		}},

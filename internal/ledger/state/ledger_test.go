@@ -102,7 +102,8 @@ func TestAllRolesAgreeWithTheModel(t *testing.T) {
 func TestLongChainCoversEveryKindAndResult(t *testing.T) {
 	chain := newRandomChain(t, 600)
 	checkAllRoles(t, chain)
-	kinds, results := map[block.Kind]bool{block.KindCancel: true}, map[block.Result]bool{block.ResultAccountRangeFull: true} // See TestFullRangeRejectsACreation.
+	// TestGroupsAgreeWithTheWalletModel has the kinds of escrow.
+	kinds, results := map[block.Kind]bool{block.KindCancel: true, block.KindEscrow: true, block.KindReturnEscrow: true}, map[block.Result]bool{block.ResultAccountRangeFull: true} // See TestFullRangeRejectsACreation.
 	for _, ordered := range chain.Blocks {
 		for _, operation := range ordered.Body.Operations {
 			if results[operation.Result] = true; operation.Result == block.ResultOK {
