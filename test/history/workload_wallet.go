@@ -32,6 +32,9 @@ func (w *Workload) drawGroup() *linkedGroup {
 		if remote := drawElement(w.accounts[:len(w.accounts)-2]); index > 0 && maySpanShards && rand.IntN(3) > 0 {
 			member.From, member.To, member.ExpiresAt = remote, w.drawPayee(remote), newExpiry(escrowLifetime)
 		}
+		if maySpanShards {
+			member.Amount = 1 + member.Amount/4 // Every member must succeed for a payout.
+		}
 		group.members = append(group.members, member)
 		if next := drawElement([]uint64{member.To, drawElement(w.accounts)}); next%w.record.ShardCount == payer%w.record.ShardCount {
 			payer = next
