@@ -208,10 +208,33 @@ func TestGroupsAgreeWithTheWalletModel(t *testing.T) {
 	}
 }
 
-func TestCheatingAroundAnEscrowIsRefused(t *testing.T) {
-	newMember := func(shard, id, amount int) wallet.Operation {
-		return wallet.Operation{Key: wallet.Key{From: wallet.AccountID{Shard: shard, Index: 1}, ID: id}, Legs: [2]wallet.Leg{{To: wallet.AccountID{Index: 2}, Amount: amount}}}
+// openBlockWithEscrow returns a coordinator that has consumed the escrow of the second member of request.
+func openBlockWithEscrow(t *testing.T, localAmount int) (coordinator *state.Builder, request wallet.Request) {
+	builders := newGroupComparison(t, 0, nil).builders
+	for shard, amount := range []int{localAmount, 5} {
+		key := wallet.Key{From: wallet.AccountID{Shard: shard, Index: 1}, ID: 1 + shard}
+		request = append(request, wallet.Operation{Key: key, Legs: [2]wallet.Leg{{To: wallet.AccountID{Index: 2}, Amount: amount}}})
+		builders[shard].Configure(state.Settings{Format: block.Format5})
+		builders[shard].OpenBlock(1)
 	}
+	builders[1].Execute(&convertGroup(request, block.StageEscrow)[1])
+	builders[0].ConsumeSegment(block.InboxSegment{Height: 1, Credits: builders[1].Seal().Outbox[0].Credits})
+	return builders[0], request
+}
+
+func TestOverdueEscrowNeedsRoomForItsReturn(t *testing.T) {
+	coordinator, request := openBlockWithEscrow(t, 1)
+	coordinator.Seal()
+	coordinator.OpenBlock(block.NewTimestamp(modelStart))
+	for coordinator.Weight() < block.MaxWeight-1 {
+		coordinator.Execute(&block.Operation{Kind: block.KindCancel, ID: block.OperationID{1}, From: convertAccountID(request[0].From)})
+	}
+	if coordinator.ExpireNextHold() {
+		t.Error("a block with room for one operation has ended an escrow")
+	}
+}
+
+func TestCheatingAroundAnEscrowIsRefused(t *testing.T) {
 	for _, test := range []struct {
 		name, expected string
 		// localAmount decides whether the group is rejected.
@@ -230,14 +253,7 @@ func TestCheatingAroundAnEscrowIsRefused(t *testing.T) {
 		{"return less", "lacks the return_escrow", 99, func(o []block.Operation) { o[2].Amount-- }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			c, request := newGroupComparison(t, 0, nil), wallet.Request{newMember(0, 1, test.localAmount), newMember(1, 2, 5)}
-			for _, builder := range c.builders {
-				builder.Configure(state.Settings{Format: block.Format5})
-				builder.OpenBlock(1)
-			}
-			c.builders[1].Execute(&convertGroup(request, block.StageEscrow)[1])
-			coordinator := c.builders[0]
-			coordinator.ConsumeSegment(block.InboxSegment{Height: 1, Credits: c.builders[1].Seal().Outbox[0].Credits})
+			coordinator, request := openBlockWithEscrow(t, test.localAmount)
 			coordinator.ExecuteGroup(convertGroup(request, block.StagePayout))
 			test.cheat(coordinator.Operations())
 			sealed := coordinator.Seal()

@@ -122,6 +122,19 @@ func TestLargestGroupFitsBesideFullSegments(t *testing.T) {
 	}
 }
 
+func TestReturnsOfARejectedGroupDoNotOverfillASegment(t *testing.T) {
+	f := newFixture(t)
+	group := slices.Concat(f.newRemoteGroup(), f.newTransfers(1, 3, 4))
+	group[0].Details = &block.Details{ExpiresAt: 1}
+	f.orderEscrows(time.Minute, group)
+	f.submit("b", f.newTransfers(block.MaxSegmentCredits-1, 4, 5)...)
+	requireResults(t, f.submit("a", stageGroup(group, block.StagePayout)...), block.ResultExpired, block.ResultLinkedOperationFailed)
+	f.advance(time.Second)
+	if count := f.countReturns(); count != 2 {
+		t.Errorf("the blocks have %d returns, expected 2", count)
+	}
+}
+
 func TestManyOverdueEscrowsAreReturnedWithinTheLimitsOfBlocks(t *testing.T) {
 	const segmentCount = 3
 	f := newFixture(t)
