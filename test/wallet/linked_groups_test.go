@@ -221,7 +221,7 @@ func (g *groupTest) checkRestoreWithOpenEscrow() {
 	// A payer that does not exist keeps the node from taking the second step of its later groups.
 	blocker := []client.Transfer{{From: 101, To: 7, Amount: 1, Linked: true}, {From: 5, To: 7, Amount: 1}}
 	receipts := g.submit(slices.Concat(blocker, resent, abandoned)...)
-	g.requireReceipt(receipts[2], client.StatusRefused, "linked_operation_failed", "account 101")
+	g.requireReceipt(receipts[2], client.StatusRefused, "unavailable", "")
 	lookup, err := g.ledger.GetTransfer(g.Context(), client.Key{From: 6, ID: resent[1].ID})
 	harness.RequireNoError(g, err)
 	g.requireReceipt(lookup, client.StatusUnknown, "in_escrow", "")

@@ -100,7 +100,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 		return "the shard's disks are nearly full"
 	case receipt.RefusalUnavailable:
 		return "the shard has no leader or cannot read its disk or the history location, the orderers have no majority, " +
-			"the payer's earlier debits were not ordered in time, or the outcome depends on an expiry while their clocks are behind ledger time"
+			"the payer's earlier debits or a linked transfer were not ordered in time, or the outcome depends on an expiry while their clocks are behind ledger time"
 	default:
 		return fmt.Sprintf("shard %d refused the operation as %s", answer.Shard, answer.Refusal)
 	}

@@ -84,7 +84,7 @@ func (c *Credit) AppendEncoding(buffer []byte) []byte {
 	}
 	if c.hasFields() {
 		buffer[kindOffset] |= hasFieldsFlag
-		buffer = fieldTable.appendEncoding(buffer, c.fields.Value())
+		buffer = c.fields.Value().appendEncoding(buffer)
 	}
 	return buffer
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -104,7 +103,12 @@ func (k Kind) ConcernsEscrow() bool { return k == KindEscrow || k == KindReturnE
 // HasRemoteMember reports whether the payers of a linked group are on more than one shard.
 func HasRemoteMember(group []Operation, shardCount int) bool {
 	coordinator := group[0].From.Shard(shardCount)
-	return slices.ContainsFunc(group[1:], func(member Operation) bool { return member.From.Shard(shardCount) != coordinator })
+	for index := 1; index < len(group); index++ {
+		if group[index].From.Shard(shardCount) != coordinator {
+			return true
+		}
+	}
+	return false
 }
 
 // HashGroup covers what a caller has set in each member.

@@ -1,6 +1,9 @@
 package block
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // From Format5 on, a new field of an operation or a credit is a member of RequestFields or ResolvedFields, and a row of
 // fieldTable. Its encoding, validation, request identity, credits and evidence follow from those two lines: see
@@ -49,7 +52,18 @@ type Fields struct {
 }
 
 // fieldTable is part of the block format: a tag is never reused, and never changes its type or audience.
-var fieldTable = fieldSpecs[Fields]{
+var fieldTable = slices.Concat(commonFieldTable, escrowFieldTable)
+
+// getTable returns a part of fieldTable that has every field that is set. Each row costs an operation with fields about 2%.
+func (f Fields) getTable() fieldSpecs[Fields] {
+	if f.RemoteMember == (RemoteMember{}) && f.EscrowTerms == (EscrowTerms{}) {
+		return commonFieldTable
+	}
+	return fieldTable
+}
+
+// commonFieldTable has the tags below those of escrowFieldTable.
+var commonFieldTable = fieldSpecs[Fields]{
 	{
 		tag: 1, name: "as_of_height", limit: math.MaxUint64, kinds: allKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.AsOfHeight },
@@ -118,32 +132,35 @@ var fieldTable = fieldSpecs[Fields]{
 		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.InheritedExternalID },
 	},
+}
+
+var escrowFieldTable = fieldSpecs[Fields]{
 	{
-		tag: 40, name: "escrow_account", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
+		tag: 120, name: "escrow_account", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.EscrowAccount },
 	},
 	{
-		tag: 41, name: "stage", limit: uint64(StageFailed), kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
+		tag: 121, name: "stage", limit: uint64(StageFailed), kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.Stage },
 	},
 	{
-		tag: 42, name: "links_next", kinds: remoteKinds, audience: audiencePayer,
+		tag: 122, name: "links_next", kinds: remoteKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.LinksNext },
 	},
 	{
-		tag: 43, name: "group_hash", kinds: remoteKinds, audience: audienceAudit,
+		tag: 123, name: "group_hash", kinds: remoteKinds, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.GroupHash },
 	},
 	{
-		tag: 44, name: "deadline", limit: math.MaxUint64, kinds: remoteKinds, audience: audienceAudit,
+		tag: 124, name: "deadline", limit: math.MaxUint64, kinds: remoteKinds, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.Deadline },
 	},
 	{
-		tag: 45, name: "daily_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
+		tag: 125, name: "daily_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.DailySerial },
 	},
 	{
-		tag: 46, name: "monthly_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
+		tag: 126, name: "monthly_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.MonthlySerial },
 	},
 }
@@ -157,6 +174,10 @@ const (
 	remoteKinds     kindSet = 1<<KindTransfer | 1<<KindSplit
 	resolutionKinds kindSet = 1<<KindReleaseOverflow | 1<<KindReturnOverflow
 )
+
+func (f Fields) appendEncoding(buffer []byte) []byte { return f.getTable().appendEncoding(buffer, f) }
+
+func (f Fields) validate(kind Kind) error { return f.getTable().validate(f, kind) }
 
 // HasFields reports whether a tagged field is set.
 func (d *Details) HasFields() bool { return d.getFields() != Fields{} }
@@ -177,5 +198,6 @@ func (d *Details) selectFields(reader audience) Fields {
 	if !d.HasFields() {
 		return Fields{}
 	}
-	return fieldTable.selectVisible(d.getFields(), reader)
+	fields := d.getFields()
+	return fields.getTable().selectVisible(fields, reader)
 }

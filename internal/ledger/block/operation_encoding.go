@@ -46,7 +46,7 @@ func (o *Operation) AppendEncoding(buffer []byte) []byte {
 		buffer = d.appendExtension(buffer)
 	}
 	if hasFields {
-		buffer = fieldTable.appendEncoding(buffer, d.getFields())
+		buffer = d.getFields().appendEncoding(buffer)
 	}
 	return buffer
 }

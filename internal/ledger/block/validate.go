@@ -30,7 +30,7 @@ func (o *Operation) Validate() error {
 	}
 	details := o.GetDetails()
 	if details.HasFields() {
-		if err := fieldTable.validate(details.getFields(), o.Kind); err != nil {
+		if err := details.getFields().validate(o.Kind); err != nil {
 			return err
 		}
 	}

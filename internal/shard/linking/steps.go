@@ -71,24 +71,21 @@ func (s *submission) isRemote(current *step, index int) bool {
 type obstacle struct {
 	// isDelayed means that a step which it must follow has not finished.
 	isDelayed bool
-	// refusal is set if such a step may run only in a resend. This one must then not run either.
+	// refusal is set if such a step may run only in a resend. This one must then not run either. It is always
+	// temporary, since only a shard knows whether an earlier call has run the step.
 	refusal receipt.Refusal
-	// unknownPayer is the cause of receipt.RefusalLinked.
-	unknownPayer block.AccountID
 }
 
 func (o *obstacle) add(other obstacle) {
-	o.isDelayed, o.refusal, o.unknownPayer = o.isDelayed || other.isDelayed, max(o.refusal, other.refusal), cmp.Or(o.unknownPayer, other.unknownPayer)
+	o.isDelayed, o.refusal = o.isDelayed || other.isDelayed, cmp.Or(o.refusal, other.refusal)
 }
 
 // findObstacle returns what the last receipt of an operation of payer means for the steps that must follow it.
 func findObstacle(payer block.AccountID, answer *receipt.Receipt) obstacle {
-	switch unknownPayer := answer.GetUnknownPayer(payer); {
+	switch {
 	case answer.Refusal.IsTemporary():
 		return obstacle{refusal: answer.Refusal}
-	case unknownPayer != 0:
-		return obstacle{refusal: receipt.RefusalLinked, unknownPayer: unknownPayer}
-	case answer.Status.IsOrdered() || answer.Status == receipt.StatusRefused:
+	case answer.Status.IsOrdered() || answer.Status == receipt.StatusRefused && !answer.BlocksPayer(payer):
 		return obstacle{}
 	}
 	return obstacle{refusal: receipt.RefusalUnavailable}
@@ -106,9 +103,9 @@ func (s *submission) startSteps(hasTime bool) (next batch) {
 			switch found := s.sumObstacles(position, obstacles); {
 			case found.isDelayed:
 			case found.refusal != receipt.RefusalNone:
-				s.refuseStep(current, found)
+				s.refuseStep(current, found.refusal)
 			case !hasTime:
-				s.refuseStep(current, obstacle{refusal: receipt.RefusalUnavailable})
+				s.refuseStep(current, receipt.RefusalUnavailable)
 			default:
 				s.startStep(position, &next)
 				continue
@@ -137,17 +134,17 @@ func (s *submission) sumObstacles(position int, obstacles map[block.AccountID]ob
 		}
 	}
 	for _, escrow := range s.steps[position-current.escrowCount : position] {
-		// The coordinator rejects the group if a member's payer is unknown, and so returns the other escrows.
-		if !escrow.isFinished() {
+		switch answer := &s.members[escrow.first].answer; {
+		case !escrow.isFinished():
 			sum.isDelayed = true
-		} else if found := findObstacle(s.operations[escrow.first].From, &s.members[escrow.first].answer); found.refusal.IsTemporary() {
-			sum.add(found)
+		case answer.Refusal != receipt.RefusalUnknownAccount: // That fails the group, which returns the other escrows.
+			sum.add(findObstacle(s.operations[escrow.first].From, answer))
 		}
 	}
 	return sum
 }
 
-func (s *submission) refuseStep(current *step, cause obstacle) {
+func (s *submission) refuseStep(current *step, refusal receipt.Refusal) {
 	current.isStarted = true
 	s.waitingCount--
 	for index := current.first; index < current.end; index++ {
@@ -157,13 +154,7 @@ func (s *submission) refuseStep(current *step, cause obstacle) {
 			s.reportAnswer(index, answer.ToUndecided(), true)
 			continue
 		}
-		*answer = receipt.NewRefused(payer.Shard(s.routes.ShardCount), cause.refusal)
-		if cause.refusal == receipt.RefusalLinked {
-			answer.Account = cause.unknownPayer
-			if payer == cause.unknownPayer {
-				answer.Refusal = receipt.RefusalUnknownAccount
-			}
-		}
+		*answer = receipt.NewRefused(payer.Shard(s.routes.ShardCount), refusal)
 		s.reportAnswer(index, *answer, true)
 	}
 }
@@ -183,7 +174,7 @@ func (s *submission) buildOperation(current *step, index int) block.Operation {
 	switch {
 	case current.kind == cancellationStep:
 		cancellation := block.NewEscrowCancellation(operation.Key(), answer.Account)
-		cancellation.Caller = operation.Caller
+		cancellation.Caller, cancellation.Reference = operation.Caller, operation.Reference
 		return cancellation
 	case current.kind == escrowStep:
 		stage = block.StageEscrow
