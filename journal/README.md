@@ -81,6 +81,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Limit profiles: rules that each shard adopts, and their cost](limit-profiles.md)
 - [Diversions: an incoming limit for a credit that cannot fail](diversions.md)
 - [Assets, system accounts and totals](assets.md)
+- [Linked groups across shards](linked-groups.md)
 - [Codes, external IDs and longer references](transfer-labels.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)
 - [Unique references: state machines, and the last two Unicode cases](references-as-state-machines.md)

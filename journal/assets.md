@@ -71,4 +71,3 @@ The worst is 1.0% slower. The gains are noise.
 
 - Evidence has account IDs, and so the asset's number, but not its code, which is in the configuration and under no header.
 - An import fills only the genesis asset.
-- An exchange is a linked group, so both payers must be on one shard.

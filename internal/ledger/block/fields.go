@@ -1,9 +1,6 @@
 package block
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // From Format5 on, a new field of an operation or a credit is a member of RequestFields or ResolvedFields, and a row of
 // fieldTable. Its encoding, validation, request identity, credits and evidence follow from those two lines: see
@@ -52,18 +49,7 @@ type Fields struct {
 }
 
 // fieldTable is part of the block format: a tag is never reused, and never changes its type or audience.
-var fieldTable = slices.Concat(commonFieldTable, escrowFieldTable)
-
-// getTable returns a part of fieldTable that has every field that is set. Each row costs an operation with fields about 2%.
-func (f Fields) getTable() fieldSpecs[Fields] {
-	if f.RemoteMember == (RemoteMember{}) && f.EscrowTerms == (EscrowTerms{}) {
-		return commonFieldTable
-	}
-	return fieldTable
-}
-
-// commonFieldTable has the tags below those of escrowFieldTable.
-var commonFieldTable = fieldSpecs[Fields]{
+var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 1, name: "as_of_height", limit: math.MaxUint64, kinds: allKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.AsOfHeight },
@@ -132,9 +118,7 @@ var commonFieldTable = fieldSpecs[Fields]{
 		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.InheritedExternalID },
 	},
-}
-
-var escrowFieldTable = fieldSpecs[Fields]{
+	// The last escrowRowCount rows are those of RemoteMember and EscrowTerms. Add any other row above them.
 	{
 		tag: 120, name: "escrow_account", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.EscrowAccount },
@@ -163,6 +147,16 @@ var escrowFieldTable = fieldSpecs[Fields]{
 		tag: 126, name: "monthly_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.MonthlySerial },
 	},
+}
+
+const escrowRowCount = 7
+
+// getTable returns a part of fieldTable that has every field that is set. Each row takes time to skip.
+func (f Fields) getTable() fieldSpecs[Fields] {
+	if f.RemoteMember == (RemoteMember{}) && f.EscrowTerms == (EscrowTerms{}) {
+		return fieldTable[:len(fieldTable)-escrowRowCount]
+	}
+	return fieldTable
 }
 
 // kindSet has the bit 1<<kind for each member.

@@ -161,3 +161,18 @@ func TestEvidenceIsRefusedUnlessItHidesOtherPayees(t *testing.T) {
 		t.Errorf("the hold's payee, which no credit pays, got %s, expected %s", refusal, notAPayee)
 	}
 }
+
+func TestEscrowIsNoEvidenceOfAPayment(t *testing.T) {
+	split := block.Operation{ID: block.OperationID{1}, From: 1, Kind: block.KindSplit, Amount: 3, Details: &block.Details{
+		Legs: []block.Leg{{To: firstPayee, Amount: 1}, {To: firstPayee + 1, Amount: 2}},
+	}}
+	for _, recipient := range []Recipient{{IsPayer: true}, {Payee: firstPayee}} {
+		for _, stage := range []block.Stage{block.StageEscrow, block.StagePayout} {
+			body := newBody(block.Format5, split.WithStage(stage, 0, block.GroupHash{1}, 2))
+			path, _ := ProveOperation(body, 0, recipient)
+			if _, _, err := verifyPath(body, path); (err == nil) != (stage == block.StagePayout) || (FindEscrowAccount(path) == 0) != (err == nil) {
+				t.Errorf("the evidence of stage %d for %+v has the error %v and the escrow account %d", stage, recipient, err, FindEscrowAccount(path))
+			}
+		}
+	}
+}

@@ -71,16 +71,25 @@ func TestProvenHeaderThatBreaksARuleIsRefused(t *testing.T) {
 func TestInvalidOutboxIsRefused(t *testing.T) {
 	chain := newTestChain(t)
 	for name, change := range map[string]func(*block.Segment){
-		"pruned":            func(s *block.Segment) { s.Credits = nil },
-		"unknown payee":     func(s *block.Segment) { s.Credits[0].To += testShardCount },
-		"payee 0":           func(s *block.Segment) { s.Destination, s.Credits[0].To, s.Credits[1].To = 0, 0, 3 },
-		"wrong destination": func(s *block.Segment) { s.Destination = 0 },
-		"unknown shard":     func(s *block.Segment) { s.Destination += testShardCount },
-		"own shard":         func(s *block.Segment) { s.Destination, s.Credits[0].To, s.Credits[1].To = 1, 4, 4 },
-		"foreign payer":     func(s *block.Segment) { s.Credits[0].From = 3 },
-		"larger amount":     func(s *block.Segment) { s.Credits[0].Amount++ },
-		"zero amount":       func(s *block.Segment) { s.Credits[0].Amount, s.Credits[1].Amount = 0, 11 },
-		"overflowing sum":   func(s *block.Segment) { s.Credits[0].Amount, s.Credits[1].Amount = math.MaxUint64, 12 },
+		"pruned":             func(s *block.Segment) { s.Credits = nil },
+		"unknown payee":      func(s *block.Segment) { s.Credits[0].To += testShardCount },
+		"payee 0":            func(s *block.Segment) { s.Destination, s.Credits[0].To, s.Credits[1].To = 0, 0, 3 },
+		"wrong destination":  func(s *block.Segment) { s.Destination = 0 },
+		"unknown shard":      func(s *block.Segment) { s.Destination += testShardCount },
+		"own shard":          func(s *block.Segment) { s.Destination, s.Credits[0].To, s.Credits[1].To = 1, 4, 4 },
+		"foreign payer":      func(s *block.Segment) { s.Credits[0].From = 3 },
+		"escrow for a payee": func(s *block.Segment) { s.Credits[0].Kind = block.KindEscrow },
+		"payment to an escrow account": func(s *block.Segment) {
+			s.Credits[0].To = block.NewEscrowAccountID(s.Destination, block.GenesisAsset, testShardCount)
+		},
+		"payout of another shard": func(s *block.Segment) {
+			var details block.CreditDetails
+			details.Fields.Stage, details.Fields.EscrowAccount = block.StagePayout, block.NewEscrowAccountID(s.Destination, block.GenesisAsset, testShardCount)
+			s.Credits[0].SetDetails(details)
+		},
+		"larger amount":   func(s *block.Segment) { s.Credits[0].Amount++ },
+		"zero amount":     func(s *block.Segment) { s.Credits[0].Amount, s.Credits[1].Amount = 0, 11 },
+		"overflowing sum": func(s *block.Segment) { s.Credits[0].Amount, s.Credits[1].Amount = math.MaxUint64, 12 },
 	} {
 		changed := chain.buildBlock(1, nil, 5, 6)
 		change(&changed.Outbox[0])

@@ -163,6 +163,6 @@ function createEntryRow(entry) {
     "Other account": createAccountLink(entry.counterparty),
     Balance: formatBalance(entry),
     Reference: entry.reference,
-    ID: entry.id ? createPaymentLink(entry.id, entry.from) : `excess of ${entry.paymentId}`,
+    ID: entry.id ? createPaymentLink(entry.id, entry.from) : `${entry.kind === "KIND_RETURN_ESCROW" ? "return" : "excess"} of ${entry.paymentId}`,
   };
 }

@@ -150,6 +150,9 @@ function createView(findings) {
  */
 function describeOutcome({ receipt, capture }) {
   const reason = receipt.reason.replaceAll("_", " ");
+  if (receipt.reason === "in_escrow") {
+    return ["warning", "In escrow: the amount is paid with its linked transfers, or returns to the payer. Wait, and do not pay again: this page updates itself."];
+  }
   switch (receipt.status) {
     case "STATUS_FINAL":
       return receipt.transfer ? describeFinalOperation(receipt.transfer, receipt.holdEnding, capture) : ["idle", "Final, but its kind and amount cannot be read now."];

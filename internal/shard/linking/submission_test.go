@@ -1,0 +1,127 @@
+package linking
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+const testShardCount = 3
+
+var (
+	final    = receipt.Receipt{Status: receipt.StatusFinal}
+	escrowed = receipt.Receipt{Status: receipt.StatusFinal, IsEscrow: true, Account: block.NewEscrowAccountID(1, block.GenesisAsset, testShardCount)}
+)
+
+// fixture plays the routers. Each operation's ID is its index in the call.
+type fixture struct {
+	*testing.T
+	// routed describes the operations since the last requireRouted, and answerers has each one's newest route.
+	routed    []string
+	answerers map[byte]func(receipt.Receipt, bool)
+	answers   []string
+}
+
+// submit makes a call with one group for each of groups, which has its payers.
+func submit(t *testing.T, wait receipt.Wait, groups ...[]block.AccountID) *fixture {
+	var operations []block.Operation
+	for _, payers := range groups {
+		for index, payer := range payers {
+			operation := block.Operation{ID: block.OperationID{byte(len(operations))}, From: payer, To: 9, Amount: 1, Details: new(block.Details)}
+			if len(payers) > 1 {
+				operation.Details.Link = block.Link{Index: uint8(index), Count: uint8(len(payers))}
+			}
+			operations = append(operations, operation)
+		}
+	}
+	f := &fixture{T: t, answerers: map[byte]func(receipt.Receipt, bool){}, answers: make([]string, len(operations))}
+	routes := &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return time.Time{} }, Route: f.routeOperations}
+	routes.Submit(operations, receipt.Options{Wait: wait, Timeout: time.Minute}, func(updates []receipt.Update) {
+		for _, update := range updates {
+			f.answers[update.Index] += strings.TrimSuffix(fmt.Sprint(update.Status, ":", update.Refusal), ":")
+		}
+	})
+	return f
+}
+
+func (f *fixture) routeOperations(operations []block.Operation, _ receipt.Options, deliver func([]receipt.Update)) {
+	for index, operation := range operations {
+		f.routed = append(f.routed, fmt.Sprint(operation.ID[0], [...]string{"", "escrow", "payout", "failed"}[operation.GetStage()]))
+		f.answerers[operation.ID[0]] = func(answer receipt.Receipt, isLast bool) {
+			deliver([]receipt.Update{{Index: index, Last: isLast, Receipt: answer}})
+		}
+	}
+}
+
+func (f *fixture) finishOperations(answer receipt.Receipt, indexes ...byte) {
+	for _, index := range indexes {
+		f.answerers[index](answer, true)
+	}
+}
+
+func (f *fixture) requireRouted(expected string) {
+	f.Helper()
+	if actual := strings.Join(f.routed, " "); actual != expected {
+		f.Fatalf("the routed operations are %q, expected %q", actual, expected)
+	}
+	f.routed = nil
+}
+
+func (f *fixture) requireAnswers(expected string) {
+	f.Helper()
+	if actual := strings.Join(f.answers, ","); actual != expected {
+		f.Fatalf("the answers are %q, expected %q", actual, expected)
+	}
+}
+
+func TestOnlyTheLocalPayersWaitForAGroup(t *testing.T) {
+	f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2}, []block.AccountID{1}, []block.AccountID{2}, []block.AccountID{4, 3})
+	f.requireRouted("1escrow 3 5escrow")
+	f.finishOperations(escrowed, 5)
+	f.requireRouted("4 5payout")
+	f.finishOperations(escrowed, 1)
+	f.requireRouted("0 1payout 2")
+	f.requireAnswers(",,,,,")
+	f.finishOperations(final, 0, 1, 2, 3, 4, 5)
+	f.requireAnswers("final,final,final,final,final,final")
+}
+
+func TestFailedMemberLetsTheCoordinatorRejectTheOthers(t *testing.T) {
+	f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2, 3})
+	f.finishOperations(receipt.NewRefused(2, receipt.RefusalConflict), 1)
+	f.finishOperations(escrowed, 2)
+	f.requireRouted("1escrow 2escrow 0 1failed 2payout")
+	f.finishOperations(receipt.Receipt{Status: receipt.StatusRejected}, 0, 1, 2)
+	f.requireAnswers("rejected,refused:conflict,rejected")
+}
+
+func TestMemberThatMayRunInAResendStopsItsGroupAndItsLocalPayers(t *testing.T) {
+	for expected, answer := range map[string]receipt.Receipt{
+		"refused:overloaded,refused:overloaded,unknown,refused:overloaded":                receipt.NewRefused(2, receipt.RefusalOverloaded),
+		"refused:unavailable,dropped,unknown,refused:unavailable":                         {Status: receipt.StatusDropped},
+		"refused:unavailable,unknown,unknown,refused:unavailable":                         {Status: receipt.StatusAccepted, IsEscrow: true},
+		"refused:unavailable,refused:linked_operation_failed,unknown,refused:unavailable": {Status: receipt.StatusRefused, Refusal: receipt.RefusalLinked, Account: 50},
+	} {
+		f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2, 3}, []block.AccountID{1})
+		f.finishOperations(answer, 1)
+		f.finishOperations(escrowed, 2)
+		f.requireRouted("1escrow 2escrow")
+		f.requireAnswers(expected)
+	}
+}
+
+func TestGroupIsAcceptedOnlyByItsCoordinator(t *testing.T) {
+	f := submit(t, receipt.WaitAccepted, []block.AccountID{1, 2})
+	f.answerers[1](receipt.Receipt{Status: receipt.StatusAccepted, IsEscrow: true}, false)
+	f.finishOperations(escrowed, 1)
+	f.requireAnswers(",")
+	for index := range byte(2) {
+		f.answerers[index](receipt.Receipt{Status: receipt.StatusAccepted}, false)
+	}
+	f.finishOperations(final, 0, 1)
+	f.requireAnswers("accepted,accepted")
+}
