@@ -66,10 +66,12 @@ func (m *model) getOverflowAccount(id block.AccountID) block.AccountID {
 // receiveCredit is keepCredit, and diverts the excess.
 func (m *model) receiveCredit(credit block.Credit) {
 	m.addRefundable(credit)
-	if credit.Kind == block.KindEscrow {
+	switch credit.Kind {
+	case block.KindEscrow:
 		m.escrows[credit.Key()].isConsumed = true
-	} else if credit.Kind == block.KindReturnEscrow {
+	case block.KindReturnEscrow:
 		m.releaseDebit(m.escrows[block.Key{From: credit.To, ID: credit.ID}], nil)
+	default:
 	}
 	excess := m.keepCredit(credit)
 	if excess == 0 {

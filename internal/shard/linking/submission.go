@@ -27,10 +27,10 @@ type Routes struct {
 // argument. Each operation gets exactly one update with Last set, within options.Timeout.
 func (r *Routes) Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
 	hasRemoteMember, hasCancellation := false, false
-	for first, count := 0, 0; first < len(operations); first += count {
-		count = block.CountLinked(operations[first:])
-		hasRemoteMember = hasRemoteMember || count > 1 && block.HasRemoteMember(operations[first:first+count], r.ShardCount)
-		hasCancellation = hasCancellation || operations[first].Kind == block.KindCancel
+	for rest := operations; len(rest) > 0; {
+		count := block.CountLinked(rest)
+		hasRemoteMember = hasRemoteMember || count > 1 && block.HasRemoteMember(rest[:count], r.ShardCount)
+		hasCancellation, rest = hasCancellation || rest[0].Kind == block.KindCancel, rest[count:]
 	}
 	if !hasRemoteMember && !hasCancellation {
 		r.Route(operations, options, deliver)
