@@ -62,7 +62,7 @@ func (m *model) applyPosition(entry *block.Entry, operations []block.Operation, 
 		return nil
 	case operation.Result != block.ResultLinkedOperationFailed:
 		return fmt.Errorf("a member has result %s outside its group", operation.Result)
-	case m.hasRemoteMember(members) && slices.ContainsFunc(members, m.mayBeRefused):
+	case hasRemoteMember(members, m.shardCount) && slices.ContainsFunc(members, m.mayBeRefused):
 	case !slices.ContainsFunc(members, func(member *block.Operation) bool { return m.records[member.Key()] != nil }):
 		return errors.New("a member is rejected alone, although no ID of its group has ended")
 	}

@@ -101,8 +101,10 @@ func (m *model) mayBeRefused(member *block.Operation) bool {
 		})
 }
 
-func (m *model) hasRemoteMember(members []*block.Operation) bool {
-	return slices.ContainsFunc(members, func(member *block.Operation) bool { return m.getShard(member.From) != m.getShard(members[0].From) })
+func hasRemoteMember(members []*block.Operation, shardCount int) bool {
+	return slices.ContainsFunc(members, func(member *block.Operation) bool {
+		return member.From.Shard(shardCount) != members[0].From.Shard(shardCount)
+	})
 }
 
 // isDeadlineRecord reports whether the record is the coordinator's own cancellation of an overdue escrow.

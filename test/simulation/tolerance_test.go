@@ -73,8 +73,9 @@ func (s *simulation) requireTolerance(current toleratedFault) {
 		s.failure = fmt.Errorf("while %s: %w", current.name, s.failure)
 	} else if current.dropsNothing {
 		// The blocks of this phase must be ordered before other faults may drop them.
+		endTime := s.Now()
 		s.requireFinality(s.nodes[0], s.listShards())
-		s.deferCheck(func(reference *model) error { return reference.checkNothingDropped(current.name, attempts) })
+		s.deferCheck(func(reference *model) error { return reference.checkNothingDropped(current.name, attempts, endTime) })
 	}
 }
 
@@ -89,11 +90,12 @@ func (s *simulation) listServiceableShards(lost []*machine) []block.ShardID {
 	})
 }
 
-func (m *model) checkNothingDropped(faultName string, attempts []*attempt) error {
+// checkNothingDropped takes the attempts of a phase that ended at endTime. A call with several steps may take one in a later phase.
+func (m *model) checkNothingDropped(faultName string, attempts []*attempt, endTime time.Duration) error {
 	for _, current := range attempts {
 		ordered := m.records[current.operation.Key()]
 		for _, answer := range current.receipts {
-			if answer.Status.IsPending() && (ordered == nil || ordered.entry.Header.Epoch != answer.Epoch) {
+			if answer.Status.IsPending() && (answer.time <= endTime || !current.hasSeveralSteps) && (ordered == nil || ordered.entry.Header.Epoch != answer.Epoch) {
 				return fmt.Errorf("while %s: an accepted operation was dropped: %v got %+v", faultName, current.invocation, answer.Receipt)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/router"
 )
 
 // Lookup calls done with one receipt for each of lookups, whose payers are on one shard. That of a remote member with an escrow is
@@ -50,7 +51,7 @@ func (r *Routes) lookUpEndings(lookups []receipt.Lookup, answers []receipt.Recei
 			continue
 		}
 		answers[index] = answer.ToUndecided()
-		if answer.Status == receipt.StatusFinal {
+		if answer.Status == receipt.StatusFinal && options.Timeout >= router.TickInterval {
 			coordinator := answer.Account.Shard(r.ShardCount)
 			indexes[coordinator], openCount = append(indexes[coordinator], index), openCount+1
 		}
