@@ -41,7 +41,7 @@ An open escrow is `STATUS_UNKNOWN`. `STATUS_ACCEPTED` would tell a merchant that
 | A payer that is closed with an open escrow | The return reaches it. To refuse the closure, its shard would need a message for each payout. Waiting until the deadline is not enough, since a return can be later |
 | Rejections rest on ordered state | An escrow is ordered before the coordinator consumes it, so a prediction adds it to the ordered state. A return releases a debit limit, so a rejection for a limit that has a hold or an escrow now waits for the inbox too |
 | Cancellations | The payer's shard answers with the escrow, and the node then cancels on the coordinator. Only the first knows whether the payer is a treasury account, so it checks the scope although the ID is used |
-| Payer order | A step starts together with its payers' earlier steps, or after their outcomes. A remote member has its place with its escrow. If later transfers waited for its payout, 200 exchanges of one provider would take 400 proofs; they take two |
+| Payer order | A step starts together with its payers' earlier steps, or after their outcomes. A remote member has its place with its escrow. If later transfers waited for its payout, 200 exchanges of one provider would take 400 proofs. They take two if their escrows share a block. A group whose first payer has an earlier group under way waits for that |
 | An asset that the coordinator lacks | The totals of a shard listed only its own assets, and so missed an escrow in flight |
 
 ## What the simulation found

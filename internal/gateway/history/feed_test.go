@@ -38,6 +38,9 @@ func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCou
 	if kind.ResolvesDiversion() {
 		details.Counterparty = largest
 	}
+	if kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindCancel {
+		details.Stage, details.EscrowAccount = block.StagePayout, largest
+	}
 	for range legCount {
 		details.Legs = append(details.Legs, block.Leg{To: largest, Amount: largest})
 	}
