@@ -95,7 +95,7 @@ Long records make a start slower, and a failover without a warm successor. `Read
 
 ## Where the rest goes
 
-This was the plan before any of it had code. [Assets](assets.md), [labels](transfer-labels.md), [profiles](limit-profiles.md) and [diversions](diversions.md) say what was built of theirs, and where it differs. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
+This was the plan before any of it had code. [Assets](assets.md), [labels](transfer-labels.md), [profiles](limit-profiles.md), [diversions](diversions.md) and [linked groups](linked-groups.md) say what was built of theirs, and where it differs. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
 
 | What | Where |
 | --- | --- |

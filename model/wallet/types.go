@@ -1,5 +1,5 @@
 // Package wallet is an executable model of the wallet rules: assets, limit profiles, holds, overflow accounts and linked
-// groups across shards. It shares no code with the ledger. A test of internal/ledger/state compares the two, except for escrows and
+// groups across shards. It shares no code with the ledger. Tests of internal/ledger/state compare the two, except for
 // the changes of an open hold, which the ledger does not have yet.
 //
 // A Shard has the rules. A World runs several shards under a chain, with unordered blocks, a clock and a restore. An observer
