@@ -8,6 +8,20 @@ import "github.com/pollard-pay/pollard/internal/ledger/block"
 
 // DependsOnNewCredits reports whether a credit on its way to the shard could change the outcome of group.
 func (b *Builder) DependsOnNewCredits(group []block.Operation) bool {
+	return b.dependsOnNewMoney(group) || b.dependsOnReturns(group)
+}
+
+// dependsOnReturns reports whether a payer of group may exceed a debit limit that the return of an escrow could release.
+func (b *Builder) dependsOnReturns(group []block.Operation) bool {
+	for index := 0; index < len(group) && b.state.lastCounterSerial != 0; index++ {
+		if b.getPayer(&group[index]).Serials != (CounterSerials{}) && b.dependsOnCounters(group, index) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Builder) dependsOnNewMoney(group []block.Operation) bool {
 	for index := range group {
 		if operation := &group[index]; operation.Kind == block.KindRefund && operation.Details.Resolved.PaidAmount == 0 || b.dependsOnFunds(group, index) ||
 			operation.Kind.ResolvesDiversion() && b.state.findDiversionSlot(operation) == 0 {
@@ -81,18 +95,13 @@ func (b *Builder) getPayer(operation *block.Operation) Account {
 	return b.state.GetAccount(operation.From.Index(b.state.shardCount))
 }
 
-// dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money, or the room
-// in a debit limit that has a hold or an escrow.
+// dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money.
 func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
 	operation := &group[index]
 	if !operation.SpendsFunds() {
 		return operation.Kind == block.KindCloseAccount
 	}
 	payer := b.getPayer(operation)
-	// The return of an escrow releases what it counted.
-	if payer.Serials != (CounterSerials{}) && b.dependsOnCounters(group, index) {
-		return true
-	}
 	spendable := payer.getSpendable()
 	for earlier := range index + 1 {
 		if member := &group[earlier]; member.From == operation.From {

@@ -26,7 +26,7 @@ func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Tim
 		}
 	}
 	nextExpiry, _ := b.NextHoldExpiry()
-	return needsHeldMoney && b.state.hasExpired(nextExpiry) && b.DependsOnNewCredits(group)
+	return needsHeldMoney && b.state.hasExpired(nextExpiry) && b.dependsOnNewMoney(group)
 }
 
 // hasExpiredCountedHold reports whether a counter of payer has an open hold that is past its expiry.
