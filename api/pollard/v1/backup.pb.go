@@ -70,6 +70,10 @@ type GetBackupSettingsResponse struct {
 	History *HistorySettings `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
 	// The active cluster version.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The number of the history location's manifest from which the nodes read old blocks.
+	VerifiedManifest uint64 `protobuf:"varint,9,opt,name=verified_manifest,json=verifiedManifest,proto3" json:"verified_manifest,omitempty"`
+	// As in HistoryStatus.
+	LostRanges []*LostRange `protobuf:"bytes,10,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	// As from ListAssets.
 	Assets        []*Asset `protobuf:"bytes,40,rep,name=assets,proto3" json:"assets,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -162,6 +166,20 @@ func (x *GetBackupSettingsResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *GetBackupSettingsResponse) GetVerifiedManifest() uint64 {
+	if x != nil {
+		return x.VerifiedManifest
+	}
+	return 0
+}
+
+func (x *GetBackupSettingsResponse) GetLostRanges() []*LostRange {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
+}
+
 func (x *GetBackupSettingsResponse) GetAssets() []*Asset {
 	if x != nil {
 		return x.Assets
@@ -224,6 +242,86 @@ func (x *HistorySettings) GetLocalRetention() *durationpb.Duration {
 	return nil
 }
 
+type ReadChainStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChainStateRequest) Reset() {
+	*x = ReadChainStateRequest{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChainStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChainStateRequest) ProtoMessage() {}
+
+func (x *ReadChainStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChainStateRequest.ProtoReflect.Descriptor instead.
+func (*ReadChainStateRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+type ReadChainStateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChainStateResponse) Reset() {
+	*x = ReadChainStateResponse{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChainStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChainStateResponse) ProtoMessage() {}
+
+func (x *ReadChainStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChainStateResponse.ProtoReflect.Descriptor instead.
+func (*ReadChainStateResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadChainStateResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type ReadOpeningStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -233,7 +331,7 @@ type ReadOpeningStateRequest struct {
 
 func (x *ReadOpeningStateRequest) Reset() {
 	*x = ReadOpeningStateRequest{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[3]
+	mi := &file_pollard_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +343,7 @@ func (x *ReadOpeningStateRequest) String() string {
 func (*ReadOpeningStateRequest) ProtoMessage() {}
 
 func (x *ReadOpeningStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[3]
+	mi := &file_pollard_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +356,7 @@ func (x *ReadOpeningStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOpeningStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadOpeningStateRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadOpeningStateRequest) GetShard() uint32 {
@@ -277,7 +375,7 @@ type ReadOpeningStateResponse struct {
 
 func (x *ReadOpeningStateResponse) Reset() {
 	*x = ReadOpeningStateResponse{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[4]
+	mi := &file_pollard_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +387,7 @@ func (x *ReadOpeningStateResponse) String() string {
 func (*ReadOpeningStateResponse) ProtoMessage() {}
 
 func (x *ReadOpeningStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[4]
+	mi := &file_pollard_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +400,7 @@ func (x *ReadOpeningStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOpeningStateResponse.ProtoReflect.Descriptor instead.
 func (*ReadOpeningStateResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadOpeningStateResponse) GetData() []byte {
@@ -322,7 +420,7 @@ type ReadImportedReferencesRequest struct {
 
 func (x *ReadImportedReferencesRequest) Reset() {
 	*x = ReadImportedReferencesRequest{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[5]
+	mi := &file_pollard_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +432,7 @@ func (x *ReadImportedReferencesRequest) String() string {
 func (*ReadImportedReferencesRequest) ProtoMessage() {}
 
 func (x *ReadImportedReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[5]
+	mi := &file_pollard_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +445,7 @@ func (x *ReadImportedReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImportedReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadImportedReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadImportedReferencesRequest) GetPart() uint32 {
@@ -367,7 +465,7 @@ type ReadImportedReferencesResponse struct {
 
 func (x *ReadImportedReferencesResponse) Reset() {
 	*x = ReadImportedReferencesResponse{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[6]
+	mi := &file_pollard_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +477,7 @@ func (x *ReadImportedReferencesResponse) String() string {
 func (*ReadImportedReferencesResponse) ProtoMessage() {}
 
 func (x *ReadImportedReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[6]
+	mi := &file_pollard_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +490,7 @@ func (x *ReadImportedReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImportedReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadImportedReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadImportedReferencesResponse) GetData() []byte {
@@ -415,7 +513,7 @@ type SetArchiveRequest struct {
 
 func (x *SetArchiveRequest) Reset() {
 	*x = SetArchiveRequest{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[7]
+	mi := &file_pollard_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +525,7 @@ func (x *SetArchiveRequest) String() string {
 func (*SetArchiveRequest) ProtoMessage() {}
 
 func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[7]
+	mi := &file_pollard_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +538,7 @@ func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
 func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetArchiveRequest) GetLocation() string {
@@ -472,7 +570,7 @@ type SetArchiveResponse struct {
 
 func (x *SetArchiveResponse) Reset() {
 	*x = SetArchiveResponse{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[8]
+	mi := &file_pollard_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +582,7 @@ func (x *SetArchiveResponse) String() string {
 func (*SetArchiveResponse) ProtoMessage() {}
 
 func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[8]
+	mi := &file_pollard_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +595,7 @@ func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
 func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 type SetHistoryRequest struct {
@@ -507,14 +605,16 @@ type SetHistoryRequest struct {
 	// A request with this field is refused: nothing ends a seal or a fencing.
 	Reclaim bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	// The call fails unless the node finds the blocks up to this height at the location.
-	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Asserts that the expired history is lost for good. An empty location then starts above it. It needs cluster version 5.
+	DiscardLostHistory bool `protobuf:"varint,4,opt,name=discard_lost_history,json=discardLostHistory,proto3" json:"discard_lost_history,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SetHistoryRequest) Reset() {
 	*x = SetHistoryRequest{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[9]
+	mi := &file_pollard_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +626,7 @@ func (x *SetHistoryRequest) String() string {
 func (*SetHistoryRequest) ProtoMessage() {}
 
 func (x *SetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[9]
+	mi := &file_pollard_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +639,7 @@ func (x *SetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*SetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetHistoryRequest) GetSettings() *HistorySettings {
@@ -563,17 +663,26 @@ func (x *SetHistoryRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *SetHistoryRequest) GetDiscardLostHistory() bool {
+	if x != nil {
+		return x.DiscardLostHistory
+	}
+	return false
+}
+
 type SetHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The settings after the change.
-	Settings      *HistorySettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *HistorySettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// As in HistoryStatus.
+	LostRanges    []*LostRange `protobuf:"bytes,2,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetHistoryResponse) Reset() {
 	*x = SetHistoryResponse{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[10]
+	mi := &file_pollard_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +694,7 @@ func (x *SetHistoryResponse) String() string {
 func (*SetHistoryResponse) ProtoMessage() {}
 
 func (x *SetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[10]
+	mi := &file_pollard_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +707,7 @@ func (x *SetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*SetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetHistoryResponse) GetSettings() *HistorySettings {
@@ -608,13 +717,20 @@ func (x *SetHistoryResponse) GetSettings() *HistorySettings {
 	return nil
 }
 
+func (x *SetHistoryResponse) GetLostRanges() []*LostRange {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
+}
+
 var File_pollard_v1_backup_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17pollard/v1/backup.proto\x12\n" +
-	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16pollard/v1/asset.proto\"\x1a\n" +
-	"\x18GetBackupSettingsRequest\"\xa9\x03\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16pollard/v1/asset.proto\x1a\x18pollard/v1/cluster.proto\"\x1a\n" +
+	"\x18GetBackupSettingsRequest\"\x8e\x04\n" +
 	"\x19GetBackupSettingsResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12)\n" +
 	"\x10proof_iterations\x18\x02 \x01(\x04R\x0fproofIterations\x12*\n" +
@@ -623,11 +739,18 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\x10archive_location\x18\x05 \x01(\tR\x0farchiveLocation\x12'\n" +
 	"\x0farchived_height\x18\x06 \x01(\x04R\x0earchivedHeight\x125\n" +
 	"\ahistory\x18\a \x01(\v2\x1b.pollard.v1.HistorySettingsR\ahistory\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12+\n" +
+	"\x11verified_manifest\x18\t \x01(\x04R\x10verifiedManifest\x126\n" +
+	"\vlost_ranges\x18\n" +
+	" \x03(\v2\x15.pollard.v1.LostRangeR\n" +
+	"lostRanges\x12)\n" +
 	"\x06assets\x18( \x03(\v2\x11.pollard.v1.AssetR\x06assets\"q\n" +
 	"\x0fHistorySettings\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
-	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\"/\n" +
+	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\"\x17\n" +
+	"\x15ReadChainStateRequest\",\n" +
+	"\x16ReadChainStateResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"/\n" +
 	"\x17ReadOpeningStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\".\n" +
 	"\x18ReadOpeningStateResponse\x12\x12\n" +
@@ -641,17 +764,21 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x03 \x01(\tR\tchainHash\"\x14\n" +
-	"\x12SetArchiveResponse\"\x85\x01\n" +
+	"\x12SetArchiveResponse\"\xb7\x01\n" +
 	"\x11SetHistoryRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings\x12\x18\n" +
 	"\areclaim\x18\x02 \x01(\bR\areclaim\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"M\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x120\n" +
+	"\x14discard_lost_history\x18\x04 \x01(\bR\x12discardLostHistory\"\x85\x01\n" +
 	"\x12SetHistoryResponse\x127\n" +
-	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings2\xdd\x03\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings\x126\n" +
+	"\vlost_ranges\x18\x02 \x03(\v2\x15.pollard.v1.LostRangeR\n" +
+	"lostRanges2\xb8\x04\n" +
 	"\rBackupService\x12`\n" +
 	"\x11GetBackupSettings\x12$.pollard.v1.GetBackupSettingsRequest\x1a%.pollard.v1.GetBackupSettingsResponse\x12_\n" +
-	"\x10ReadOpeningState\x12#.pollard.v1.ReadOpeningStateRequest\x1a$.pollard.v1.ReadOpeningStateResponse0\x01\x12o\n" +
+	"\x10ReadOpeningState\x12#.pollard.v1.ReadOpeningStateRequest\x1a$.pollard.v1.ReadOpeningStateResponse0\x01\x12Y\n" +
+	"\x0eReadChainState\x12!.pollard.v1.ReadChainStateRequest\x1a\".pollard.v1.ReadChainStateResponse0\x01\x12o\n" +
 	"\x16ReadImportedReferences\x12).pollard.v1.ReadImportedReferencesRequest\x1a*.pollard.v1.ReadImportedReferencesResponse\x12K\n" +
 	"\n" +
 	"SetArchive\x12\x1d.pollard.v1.SetArchiveRequest\x1a\x1e.pollard.v1.SetArchiveResponse\x12K\n" +
@@ -670,43 +797,50 @@ func file_pollard_v1_backup_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_backup_proto_rawDescData
 }
 
-var file_pollard_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pollard_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_pollard_v1_backup_proto_goTypes = []any{
 	(*GetBackupSettingsRequest)(nil),       // 0: pollard.v1.GetBackupSettingsRequest
 	(*GetBackupSettingsResponse)(nil),      // 1: pollard.v1.GetBackupSettingsResponse
 	(*HistorySettings)(nil),                // 2: pollard.v1.HistorySettings
-	(*ReadOpeningStateRequest)(nil),        // 3: pollard.v1.ReadOpeningStateRequest
-	(*ReadOpeningStateResponse)(nil),       // 4: pollard.v1.ReadOpeningStateResponse
-	(*ReadImportedReferencesRequest)(nil),  // 5: pollard.v1.ReadImportedReferencesRequest
-	(*ReadImportedReferencesResponse)(nil), // 6: pollard.v1.ReadImportedReferencesResponse
-	(*SetArchiveRequest)(nil),              // 7: pollard.v1.SetArchiveRequest
-	(*SetArchiveResponse)(nil),             // 8: pollard.v1.SetArchiveResponse
-	(*SetHistoryRequest)(nil),              // 9: pollard.v1.SetHistoryRequest
-	(*SetHistoryResponse)(nil),             // 10: pollard.v1.SetHistoryResponse
-	(*Asset)(nil),                          // 11: pollard.v1.Asset
-	(*durationpb.Duration)(nil),            // 12: google.protobuf.Duration
+	(*ReadChainStateRequest)(nil),          // 3: pollard.v1.ReadChainStateRequest
+	(*ReadChainStateResponse)(nil),         // 4: pollard.v1.ReadChainStateResponse
+	(*ReadOpeningStateRequest)(nil),        // 5: pollard.v1.ReadOpeningStateRequest
+	(*ReadOpeningStateResponse)(nil),       // 6: pollard.v1.ReadOpeningStateResponse
+	(*ReadImportedReferencesRequest)(nil),  // 7: pollard.v1.ReadImportedReferencesRequest
+	(*ReadImportedReferencesResponse)(nil), // 8: pollard.v1.ReadImportedReferencesResponse
+	(*SetArchiveRequest)(nil),              // 9: pollard.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),             // 10: pollard.v1.SetArchiveResponse
+	(*SetHistoryRequest)(nil),              // 11: pollard.v1.SetHistoryRequest
+	(*SetHistoryResponse)(nil),             // 12: pollard.v1.SetHistoryResponse
+	(*LostRange)(nil),                      // 13: pollard.v1.LostRange
+	(*Asset)(nil),                          // 14: pollard.v1.Asset
+	(*durationpb.Duration)(nil),            // 15: google.protobuf.Duration
 }
 var file_pollard_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetBackupSettingsResponse.history:type_name -> pollard.v1.HistorySettings
-	11, // 1: pollard.v1.GetBackupSettingsResponse.assets:type_name -> pollard.v1.Asset
-	12, // 2: pollard.v1.HistorySettings.local_retention:type_name -> google.protobuf.Duration
-	2,  // 3: pollard.v1.SetHistoryRequest.settings:type_name -> pollard.v1.HistorySettings
-	2,  // 4: pollard.v1.SetHistoryResponse.settings:type_name -> pollard.v1.HistorySettings
-	0,  // 5: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
-	3,  // 6: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
-	5,  // 7: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
-	7,  // 8: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
-	9,  // 9: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
-	1,  // 10: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
-	4,  // 11: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
-	6,  // 12: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
-	8,  // 13: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
-	10, // 14: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 1: pollard.v1.GetBackupSettingsResponse.lost_ranges:type_name -> pollard.v1.LostRange
+	14, // 2: pollard.v1.GetBackupSettingsResponse.assets:type_name -> pollard.v1.Asset
+	15, // 3: pollard.v1.HistorySettings.local_retention:type_name -> google.protobuf.Duration
+	2,  // 4: pollard.v1.SetHistoryRequest.settings:type_name -> pollard.v1.HistorySettings
+	2,  // 5: pollard.v1.SetHistoryResponse.settings:type_name -> pollard.v1.HistorySettings
+	13, // 6: pollard.v1.SetHistoryResponse.lost_ranges:type_name -> pollard.v1.LostRange
+	0,  // 7: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
+	5,  // 8: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
+	3,  // 9: pollard.v1.BackupService.ReadChainState:input_type -> pollard.v1.ReadChainStateRequest
+	7,  // 10: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
+	9,  // 11: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
+	11, // 12: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
+	1,  // 13: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
+	6,  // 14: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
+	4,  // 15: pollard.v1.BackupService.ReadChainState:output_type -> pollard.v1.ReadChainStateResponse
+	8,  // 16: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
+	10, // 17: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
+	12, // 18: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_backup_proto_init() }
@@ -715,13 +849,14 @@ func file_pollard_v1_backup_proto_init() {
 		return
 	}
 	file_pollard_v1_asset_proto_init()
+	file_pollard_v1_cluster_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_backup_proto_rawDesc), len(file_pollard_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

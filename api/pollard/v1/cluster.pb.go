@@ -1643,7 +1643,9 @@ type HistoryStatus struct {
 	// A restored cluster has replaced this one, which accepts no operations.
 	Fenced bool `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The location has the seal and every block, so a restore from it loses nothing.
-	SealUploaded  bool `protobuf:"varint,11,opt,name=seal_uploaded,json=sealUploaded,proto3" json:"seal_uploaded,omitempty"`
+	SealUploaded bool `protobuf:"varint,11,opt,name=seal_uploaded,json=sealUploaded,proto3" json:"seal_uploaded,omitempty"`
+	// The heights whose blocks no longer exist, in ascending order.
+	LostRanges    []*LostRange `protobuf:"bytes,12,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1755,66 @@ func (x *HistoryStatus) GetSealUploaded() bool {
 		return x.SealUploaded
 	}
 	return false
+}
+
+func (x *HistoryStatus) GetLostRanges() []*LostRange {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
+}
+
+// LostRange is a range of heights whose blocks a history location has lost for good. It includes both ends.
+type LostRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRange) Reset() {
+	*x = LostRange{}
+	mi := &file_pollard_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRange) ProtoMessage() {}
+
+func (x *LostRange) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
+func (*LostRange) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LostRange) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *LostRange) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
 }
 
 var File_pollard_v1_cluster_proto protoreflect.FileDescriptor
@@ -1931,7 +1993,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x11proof_block_count\x18\x10 \x01(\rR\x0fproofBlockCount\x12*\n" +
 	"\x11proof_block_index\x18\x11 \x01(\rR\x0fproofBlockIndex\x12)\n" +
 	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterations\x12\x16\n" +
-	"\x06format\x18\x13 \x01(\rR\x06format\"\xba\x03\n" +
+	"\x06format\x18\x13 \x01(\rR\x06format\"\xf2\x03\n" +
 	"\rHistoryStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
 	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\x12\x1a\n" +
@@ -1946,7 +2008,13 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"coldHeight\x12\x16\n" +
 	"\x06fenced\x18\n" +
 	" \x01(\bR\x06fenced\x12#\n" +
-	"\rseal_uploaded\x18\v \x01(\bR\fsealUploadedB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\rseal_uploaded\x18\v \x01(\bR\fsealUploaded\x126\n" +
+	"\vlost_ranges\x18\f \x03(\v2\x15.pollard.v1.LostRangeR\n" +
+	"lostRanges\"O\n" +
+	"\tLostRange\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vlast_height\x18\x02 \x01(\x04R\n" +
+	"lastHeightB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_cluster_proto_rawDescOnce sync.Once
@@ -1960,7 +2028,7 @@ func file_pollard_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_cluster_proto_rawDescData
 }
 
-var file_pollard_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_pollard_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_pollard_v1_cluster_proto_goTypes = []any{
 	(*GetRoutingRequest)(nil),     // 0: pollard.v1.GetRoutingRequest
 	(*GetRoutingResponse)(nil),    // 1: pollard.v1.GetRoutingResponse
@@ -1977,35 +2045,37 @@ var file_pollard_v1_cluster_proto_goTypes = []any{
 	(*ListBlocksResponse)(nil),    // 12: pollard.v1.ListBlocksResponse
 	(*Block)(nil),                 // 13: pollard.v1.Block
 	(*HistoryStatus)(nil),         // 14: pollard.v1.HistoryStatus
-	nil,                           // 15: pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*LostRange)(nil),             // 15: pollard.v1.LostRange
+	nil,                           // 16: pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetRoutingResponse.shards:type_name -> pollard.v1.ShardRoute
-	15, // 1: pollard.v1.GetRoutingResponse.min_certificate_not_before:type_name -> pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
+	16, // 1: pollard.v1.GetRoutingResponse.min_certificate_not_before:type_name -> pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
 	6,  // 2: pollard.v1.GetStatusResponse.shards:type_name -> pollard.v1.ShardStatus
 	8,  // 3: pollard.v1.GetStatusResponse.orderers:type_name -> pollard.v1.OrdererStatus
 	9,  // 4: pollard.v1.GetStatusResponse.nodes:type_name -> pollard.v1.NodeStatus
 	10, // 5: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
-	16, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
-	16, // 7: pollard.v1.GetStatusResponse.ledger_time:type_name -> google.protobuf.Timestamp
-	16, // 8: pollard.v1.GetStatusResponse.certificate_expires_at:type_name -> google.protobuf.Timestamp
+	17, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
+	17, // 7: pollard.v1.GetStatusResponse.ledger_time:type_name -> google.protobuf.Timestamp
+	17, // 8: pollard.v1.GetStatusResponse.certificate_expires_at:type_name -> google.protobuf.Timestamp
 	14, // 9: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
 	5,  // 10: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
-	16, // 11: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
+	17, // 11: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
 	7,  // 12: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
-	17, // 13: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
+	18, // 13: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
 	13, // 14: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
-	16, // 15: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
-	16, // 16: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
-	17, // 17: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
-	17, // 18: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 15: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
+	17, // 16: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
+	18, // 17: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
+	18, // 18: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
+	15, // 19: pollard.v1.HistoryStatus.lost_ranges:type_name -> pollard.v1.LostRange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_cluster_proto_init() }
@@ -2020,7 +2090,7 @@ func file_pollard_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_cluster_proto_rawDesc), len(file_pollard_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,7 +71,7 @@ func (d *daemon) startNode() (*service, error) {
 	adminService.FindReferenceObstacle = references.NewDirectory(ledger).FindUpgradeObstacle
 	backupService := &admin.BackupService{
 		Admin: adminService, ListEntries: ledgerNode.Ordering().ListEntries, LoadGenesis: d.Process.LoadGenesisState, OpenLocation: openLocation,
-		ReadReferences: table.ReadPart,
+		ReadReferences: table.ReadPart, FetchState: ledgerNode.Ordering().FetchState, Genesis: d.Process.Genesis,
 	}
 	api, err := d.startAPI(gateway.Options{
 		Node: ledgerNode, Chain: ledgerNode.Ordering(), Peers: d, Imported: imported, Logger: d.Logger, Metrics: d.metrics,

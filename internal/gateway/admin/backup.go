@@ -18,12 +18,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
 	maxLocationBytes = 1024
-	// maxStatePartBytes limits one message of an opening state.
+	// maxStatePartBytes limits one message of a state.
 	maxStatePartBytes = 1 << 20
 )
 
@@ -31,7 +32,10 @@ const (
 type BackupService struct {
 	Admin *Service
 	// ListEntries is the method of *client.Client.
-	ListEntries    func(from block.Height, limit int, withProofs bool, done func([]client.ChainRecord, error))
+	ListEntries func(from block.Height, limit int, withProofs bool, done func([]client.ChainRecord, error))
+	// FetchState is that of *client.Client too.
+	FetchState     func(done func(*chain.State, error))
+	Genesis        *wire.Genesis
 	LoadGenesis    func(block.ShardID) (*state.State, error)
 	ReadReferences func(part int) ([]byte, error)
 	OpenLocation   func(location string) (objectstore.Store, error)
@@ -53,6 +57,7 @@ func (s *BackupService) GetBackupSettings(ctx context.Context, _ *pollardv1.GetB
 		Assets:        convert.BuildAssets(chain.ListAssets(config)),
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(), ProofTimeMicros: config.GetProofTimeMicros(),
 		ClusterVersion: chain.GetActiveVersion(config), MaxBlocksPerProof: config.GetMaxBlocksPerProof(), ArchiveLocation: config.GetArchiveLocation(), ArchivedHeight: config.GetArchivedHeight(),
+		VerifiedManifest: config.GetHistory().GetVerifiedManifest(), LostRanges: convert.BuildLostRanges(config.GetHistory()),
 	}
 	if history := config.GetHistory(); history != nil {
 		retention := time.Duration(history.GetRetentionMicros()) * time.Microsecond
@@ -73,6 +78,40 @@ func (s *BackupService) ReadOpeningState(_ context.Context, request *pollardv1.R
 		_, err = state.WriteTo(stateWriter{stream})
 	}
 	return err
+}
+
+// ReadChainState implements pollard.v1.BackupService.
+func (s *BackupService) ReadChainState(ctx context.Context, _ *pollardv1.ReadChainStateRequest, stream pollardv1connect.BackupServiceReadChainStateServerStream) error {
+	chainState, err := s.fetchChainState(ctx)
+	if err != nil {
+		return err
+	}
+	for part := range slices.Chunk(chainState.Encode(), maxStatePartBytes) {
+		if err := stream.Send(&pollardv1.ReadChainStateResponse{Data: part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchChainState returns the orderers' state in the form in which a location holds it. It has every height that was final before the call.
+func (s *BackupService) fetchChainState(ctx context.Context) (*chain.State, error) {
+	view, err := s.Admin.readCurrentView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if chain.GetActiveVersion(view.Config) < version.V5 {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "this needs cluster version 5: run 'pollard cluster finish-upgrade' first")
+	}
+	chainState, err := rpc.Await(ctx, s.FetchState)
+	if err != nil {
+		return nil, err
+	}
+	if chainState.Height < view.Height {
+		return nil, connect.Errorf(connect.CodeUnavailable, "the orderer's state has height %d, expected at least %d", chainState.Height, view.Height)
+	}
+	chainState.PrepareReplay()
+	return chainState, nil
 }
 
 // ReadImportedReferences implements pollard.v1.BackupService.

@@ -47,11 +47,23 @@ type Download struct {
 // Start begins a download from source. done runs once on loop, unless Cancel is called first. The caller passes
 // the same timer to each of its downloads. exposed is nil for an orderer, and for a node that has recorded none.
 func Start(loop eventloop.Loop, network wire.Network, source string, exposed *wire.ExposedState, timer *detector.ProgressTimer, done func(Result, error)) *Download {
+	return startDownload(loop, network, source, &wire.ChainSnapshotRequest{Exposed: exposed}, timer, done)
+}
+
+// StartWithEveryInbox is Start for a node that also needs the inboxes of the shards that it does not host.
+func StartWithEveryInbox(loop eventloop.Loop, network wire.Network, source string, exposed *wire.ExposedState, done func(Result, error)) *Download {
+	return startDownload(loop, network, source, &wire.ChainSnapshotRequest{Exposed: exposed, NeedsEveryInbox: true}, new(detector.ProgressTimer), done)
+}
+
+// startDownload completes a copy of template for each chunk.
+func startDownload(loop eventloop.Loop, network wire.Network, source string, template *wire.ChainSnapshotRequest, timer *detector.ProgressTimer, done func(Result, error)) *Download {
 	d := &Download{Source: source, loop: loop, timer: timer, done: done}
 	d.chunks = chunked.StartDownload(chunked.DownloadOptions[uint64]{
 		Loop: loop, RetryInterval: retryInterval, Timeout: chunkTimeout, Timer: timer,
 		RequestChunk: func(id, offset, probeNumber uint64) {
-			network.Send(source, &wire.ChainSnapshotRequest{DownloadId: id, Offset: offset, ProbeNumber: probeNumber, Exposed: exposed})
+			request := proto.CloneOf(template)
+			request.DownloadId, request.Offset, request.ProbeNumber = id, offset, probeNumber
+			network.Send(source, request)
 		},
 		OnTimeout: func() { d.finish(Result{}, fmt.Errorf("a snapshot chunk from %s timed out", source)) },
 	})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
 	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
@@ -111,6 +112,8 @@ type Client struct {
 	queries       map[uint64]*query
 	catchUpTimer  detector.ProgressTimer
 	statusPolls   map[uint64]*statusPoll
+	// stateDownload is that of a FetchState in progress, or nil.
+	stateDownload *chainsnapshot.Download
 	// target and targetTerm are those for which pending requests were last sent.
 	target          *orderer
 	targetTerm      uint64

@@ -289,6 +289,9 @@ func (c *Client) maybeStartDownload() {
 }
 
 func (c *Client) handleSnapshotChunk(chunk *wire.ChainSnapshotChunk) {
+	if c.stateDownload != nil {
+		c.stateDownload.HandleChunk(chunk)
+	}
 	if c.stream.download != nil {
 		c.stream.ticksSinceAcknowledged = 0
 		c.stream.download.HandleChunk(chunk)

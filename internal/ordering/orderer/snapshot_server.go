@@ -44,7 +44,7 @@ func (s *snapshotServer) startUpload(from wire.Peer, request *wire.ChainSnapshot
 	s.uploads.Add(from.Name, request.GetDownloadId(), data)
 	s.sendChunk(from.Name, request, nil)
 	encode := s.applier.captureCheckpoint(func(shard block.ShardID) bool {
-		return from.Role != wire.RoleNode || chain.HostsShard(state.Config, shard, from.Name)
+		return from.Role != wire.RoleNode || request.GetNeedsEveryInbox() || chain.HostsShard(state.Config, shard, from.Name)
 	})
 	s.checkExposedState(from.Name, request.GetExposed(), func() { s.encodeUpload(from, request, data, encode) })
 }

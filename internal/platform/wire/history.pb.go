@@ -242,8 +242,10 @@ type HistoryConfig struct {
 	FirstOwnedManifest uint64 `protobuf:"varint,10,opt,name=first_owned_manifest,json=firstOwnedManifest,proto3" json:"first_owned_manifest,omitempty"`
 	// The height up to which `pollard archive` has asked for deletion, whatever the retention.
 	RequestedHeight uint64 `protobuf:"varint,11,opt,name=requested_height,json=requestedHeight,proto3" json:"requested_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The heights whose blocks verified_manifest records as lost, in ascending order. Set only from cluster version 5 on.
+	LostRanges    []*LostRange `protobuf:"bytes,14,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryConfig) Reset() {
@@ -367,6 +369,66 @@ func (x *HistoryConfig) GetRequestedHeight() uint64 {
 	return 0
 }
 
+func (x *HistoryConfig) GetLostRanges() []*LostRange {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
+}
+
+// LostRange includes both ends.
+type LostRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRange) Reset() {
+	*x = LostRange{}
+	mi := &file_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRange) ProtoMessage() {}
+
+func (x *LostRange) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
+func (*LostRange) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LostRange) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *LostRange) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
 // HistorySnapshot lists the objects from which a restore starts.
 type HistorySnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +451,7 @@ type HistorySnapshot struct {
 
 func (x *HistorySnapshot) Reset() {
 	*x = HistorySnapshot{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +463,7 @@ func (x *HistorySnapshot) String() string {
 func (*HistorySnapshot) ProtoMessage() {}
 
 func (x *HistorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +476,7 @@ func (x *HistorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistorySnapshot.ProtoReflect.Descriptor instead.
 func (*HistorySnapshot) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistorySnapshot) GetName() string {
@@ -477,16 +539,19 @@ func (x *HistorySnapshot) GetManifest() uint64 {
 type ShardSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The object that describes them, in the format of the shard's store. Empty if number is 0.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// The snapshot replaces a damaged or lost one, and may lack its state or index entries. The next export takes what it can of those
+	// from a replica, and nothing expires until then. Set only from cluster version 5 on.
+	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardSnapshot) Reset() {
 	*x = ShardSnapshot{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +563,7 @@ func (x *ShardSnapshot) String() string {
 func (*ShardSnapshot) ProtoMessage() {}
 
 func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +576,7 @@ func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshot.ProtoReflect.Descriptor instead.
 func (*ShardSnapshot) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardSnapshot) GetName() string {
@@ -535,6 +600,13 @@ func (x *ShardSnapshot) GetHeight() uint64 {
 	return 0
 }
 
+func (x *ShardSnapshot) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 // ShardSnapshotRequest asks a replica to upload a snapshot. The uploader repeats it until the reply is final.
 type ShardSnapshotRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -550,7 +622,7 @@ type ShardSnapshotRequest struct {
 
 func (x *ShardSnapshotRequest) Reset() {
 	*x = ShardSnapshotRequest{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +634,7 @@ func (x *ShardSnapshotRequest) String() string {
 func (*ShardSnapshotRequest) ProtoMessage() {}
 
 func (x *ShardSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +647,7 @@ func (x *ShardSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ShardSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardSnapshotRequest) GetId() uint64 {
@@ -619,7 +691,7 @@ type ShardSnapshotReply struct {
 
 func (x *ShardSnapshotReply) Reset() {
 	*x = ShardSnapshotReply{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +703,7 @@ func (x *ShardSnapshotReply) String() string {
 func (*ShardSnapshotReply) ProtoMessage() {}
 
 func (x *ShardSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +716,7 @@ func (x *ShardSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ShardSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{7}
+	return file_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardSnapshotReply) GetId() uint64 {
@@ -696,7 +768,7 @@ type StorageReport struct {
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +780,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +793,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{8}
+	return file_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StorageReport) GetFreeBytes() uint64 {
@@ -805,7 +877,7 @@ const file_history_proto_rawDesc = "" +
 	"\x0eaccount_counts\x18\x01 \x03(\x04R\raccountCounts\"U\n" +
 	"\x04Seal\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x121\n" +
-	"\x14successor_generation\x18\x02 \x01(\rR\x13successorGeneration\"\xae\x04\n" +
+	"\x14successor_generation\x18\x02 \x01(\rR\x13successorGeneration\"\xe8\x04\n" +
 	"\rHistoryConfig\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12)\n" +
 	"\x10retention_micros\x18\x02 \x01(\x04R\x0fretentionMicros\x12+\n" +
@@ -821,7 +893,13 @@ const file_history_proto_rawDesc = "" +
 	"\tis_fenced\x18\t \x01(\bR\bisFenced\x120\n" +
 	"\x14first_owned_manifest\x18\n" +
 	" \x01(\x04R\x12firstOwnedManifest\x12)\n" +
-	"\x10requested_height\x18\v \x01(\x04R\x0frequestedHeight\"\x81\x02\n" +
+	"\x10requested_height\x18\v \x01(\x04R\x0frequestedHeight\x128\n" +
+	"\vlost_ranges\x18\x0e \x03(\v2\x17.pollard.wire.LostRangeR\n" +
+	"lostRanges\"O\n" +
+	"\tLostRange\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vlast_height\x18\x02 \x01(\x04R\n" +
+	"lastHeight\"\x81\x02\n" +
 	"\x0fHistorySnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +
@@ -831,11 +909,12 @@ const file_history_proto_rawDesc = "" +
 	"\bprevious\x18\x05 \x01(\tR\bprevious\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x04R\ttimestamp\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x04R\x06weight\x12\x1a\n" +
-	"\bmanifest\x18\b \x01(\x04R\bmanifest\"S\n" +
+	"\bmanifest\x18\b \x01(\x04R\bmanifest\"x\n" +
 	"\rShardSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\x99\x01\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\x99\x01\n" +
 	"\x14ShardSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x1d\n" +
@@ -871,30 +950,32 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_history_proto_goTypes = []any{
 	(*Generation)(nil),           // 0: pollard.wire.Generation
 	(*AssetAccountCounts)(nil),   // 1: pollard.wire.AssetAccountCounts
 	(*Seal)(nil),                 // 2: pollard.wire.Seal
 	(*HistoryConfig)(nil),        // 3: pollard.wire.HistoryConfig
-	(*HistorySnapshot)(nil),      // 4: pollard.wire.HistorySnapshot
-	(*ShardSnapshot)(nil),        // 5: pollard.wire.ShardSnapshot
-	(*ShardSnapshotRequest)(nil), // 6: pollard.wire.ShardSnapshotRequest
-	(*ShardSnapshotReply)(nil),   // 7: pollard.wire.ShardSnapshotReply
-	(*StorageReport)(nil),        // 8: pollard.wire.StorageReport
+	(*LostRange)(nil),            // 4: pollard.wire.LostRange
+	(*HistorySnapshot)(nil),      // 5: pollard.wire.HistorySnapshot
+	(*ShardSnapshot)(nil),        // 6: pollard.wire.ShardSnapshot
+	(*ShardSnapshotRequest)(nil), // 7: pollard.wire.ShardSnapshotRequest
+	(*ShardSnapshotReply)(nil),   // 8: pollard.wire.ShardSnapshotReply
+	(*StorageReport)(nil),        // 9: pollard.wire.StorageReport
 }
 var file_history_proto_depIdxs = []int32{
 	0, // 0: pollard.wire.Generation.siblings:type_name -> pollard.wire.Generation
 	1, // 1: pollard.wire.Generation.assets:type_name -> pollard.wire.AssetAccountCounts
-	4, // 2: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
-	5, // 3: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
-	5, // 4: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
-	5, // 5: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 2: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
+	4, // 3: pollard.wire.HistoryConfig.lost_ranges:type_name -> pollard.wire.LostRange
+	6, // 4: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
+	6, // 5: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
+	6, // 6: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -908,7 +989,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

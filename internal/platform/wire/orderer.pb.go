@@ -1343,9 +1343,11 @@ type ChainSnapshotRequest struct {
 	// Unless 0, the chunk was requested before. Once it is sent, the answer has this number and no data.
 	ProbeNumber uint64 `protobuf:"varint,3,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	// Set by a node that has recorded one. The orderer compares it with its chain before it sends any data.
-	Exposed       *ExposedState `protobuf:"bytes,4,opt,name=exposed,proto3" json:"exposed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exposed *ExposedState `protobuf:"bytes,4,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// A node gets only the inboxes of its own shards unless it sets this, from cluster version 5 on.
+	NeedsEveryInbox bool `protobuf:"varint,5,opt,name=needs_every_inbox,json=needsEveryInbox,proto3" json:"needs_every_inbox,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChainSnapshotRequest) Reset() {
@@ -1404,6 +1406,13 @@ func (x *ChainSnapshotRequest) GetExposed() *ExposedState {
 		return x.Exposed
 	}
 	return nil
+}
+
+func (x *ChainSnapshotRequest) GetNeedsEveryInbox() bool {
+	if x != nil {
+		return x.NeedsEveryInbox
+	}
+	return false
 }
 
 // ChainSnapshotChunk answers a ChainSnapshotRequest.
@@ -2926,13 +2935,14 @@ const file_orderer_proto_rawDesc = "" +
 	"\x12leader_incarnation\x18\a \x01(\x06R\x11leaderIncarnation\"s\n" +
 	"\fConfigResult\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12,\n" +
-	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xa8\x01\n" +
+	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xd4\x01\n" +
 	"\x14ChainSnapshotRequest\x12\x1f\n" +
 	"\vdownload_id\x18\x01 \x01(\x04R\n" +
 	"downloadId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12!\n" +
 	"\fprobe_number\x18\x03 \x01(\x04R\vprobeNumber\x124\n" +
-	"\aexposed\x18\x04 \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\"\x9d\x01\n" +
+	"\aexposed\x18\x04 \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\x12*\n" +
+	"\x11needs_every_inbox\x18\x05 \x01(\bR\x0fneedsEveryInbox\"\x9d\x01\n" +
 	"\x12ChainSnapshotChunk\x12\x1f\n" +
 	"\vdownload_id\x18\x01 \x01(\x04R\n" +
 	"downloadId\x12\x16\n" +

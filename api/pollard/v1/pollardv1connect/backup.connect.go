@@ -30,6 +30,9 @@ const (
 	// BackupServiceReadOpeningStateProcedure is the procedure name of the BackupService's
 	// ReadOpeningState RPC.
 	BackupServiceReadOpeningStateProcedure = "/pollard.v1.BackupService/ReadOpeningState"
+	// BackupServiceReadChainStateProcedure is the procedure name of the BackupService's ReadChainState
+	// RPC.
+	BackupServiceReadChainStateProcedure = "/pollard.v1.BackupService/ReadChainState"
 	// BackupServiceReadImportedReferencesProcedure is the procedure name of the BackupService's
 	// ReadImportedReferences RPC.
 	BackupServiceReadImportedReferencesProcedure = "/pollard.v1.BackupService/ReadImportedReferences"
@@ -52,6 +55,13 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_pollard_v1_backup_proto.Services().ByName("BackupService").Methods().ByName("ReadOpeningState"),
 			Procedure:  BackupServiceReadOpeningStateProcedure,
+		}
+	})
+	backupServiceReadChainStateSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     v1.File_pollard_v1_backup_proto.Services().ByName("BackupService").Methods().ByName("ReadChainState"),
+			Procedure:  BackupServiceReadChainStateProcedure,
 		}
 	})
 	backupServiceReadImportedReferencesSpec = sync.OnceValue(func() connect.Spec {
@@ -82,6 +92,8 @@ type BackupServiceClient interface {
 	GetBackupSettings(context.Context, *v1.GetBackupSettingsRequest) (*v1.GetBackupSettingsResponse, error)
 	// ReadOpeningState streams the encoding of one shard's state at height 0.
 	ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest) (BackupServiceReadOpeningStateClientStream, error)
+	// ReadChainState streams the encoding of the orderers' current state, without tokens. It needs cluster version 5.
+	ReadChainState(context.Context, *v1.ReadChainStateRequest) (BackupServiceReadChainStateClientStream, error)
 	// ReadImportedReferences returns one part of the table of imported references.
 	ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error)
 	// SetArchive makes the heights up to one expire now, whatever the retention. It needs the cluster's history location.
@@ -118,11 +130,34 @@ func (s BackupServiceReadOpeningStateClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// BackupServiceReadChainStateClientStream is the client stream for the BackupService's
+// ReadChainState RPC.
+type BackupServiceReadChainStateClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s BackupServiceReadChainStateClientStream) Receive() (*v1.ReadChainStateResponse, error) {
+	var res v1.ReadChainStateResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s BackupServiceReadChainStateClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // BackupServiceHandler is an implementation of the pollard.v1.BackupService service.
 type BackupServiceHandler interface {
 	GetBackupSettings(context.Context, *v1.GetBackupSettingsRequest) (*v1.GetBackupSettingsResponse, error)
 	// ReadOpeningState streams the encoding of one shard's state at height 0.
 	ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest, BackupServiceReadOpeningStateServerStream) error
+	// ReadChainState streams the encoding of the orderers' current state, without tokens. It needs cluster version 5.
+	ReadChainState(context.Context, *v1.ReadChainStateRequest, BackupServiceReadChainStateServerStream) error
 	// ReadImportedReferences returns one part of the table of imported references.
 	ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error)
 	// SetArchive makes the heights up to one expire now, whatever the retention. It needs the cluster's history location.
@@ -139,6 +174,7 @@ func RegisterBackupServiceHandler(server *connect.Server, svc BackupServiceHandl
 	server.Register(
 		connect.Method{Spec: backupServiceGetBackupSettingsSpec(), Handler: adapter.getBackupSettings},
 		connect.Method{Spec: backupServiceReadOpeningStateSpec(), Handler: adapter.readOpeningState},
+		connect.Method{Spec: backupServiceReadChainStateSpec(), Handler: adapter.readChainState},
 		connect.Method{Spec: backupServiceReadImportedReferencesSpec(), Handler: adapter.readImportedReferences},
 		connect.Method{Spec: backupServiceSetArchiveSpec(), Handler: adapter.setArchive},
 		connect.Method{Spec: backupServiceSetHistorySpec(), Handler: adapter.setHistory},
@@ -161,6 +197,22 @@ func (s BackupServiceReadOpeningStateServerStream) Send(res *v1.ReadOpeningState
 	return s.stream.Send(res)
 }
 
+// BackupServiceReadChainStateServerStream is the server stream for the BackupService's
+// ReadChainState RPC.
+type BackupServiceReadChainStateServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s BackupServiceReadChainStateServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s BackupServiceReadChainStateServerStream) Send(res *v1.ReadChainStateResponse) error {
+	return s.stream.Send(res)
+}
+
 // UnimplementedBackupServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedBackupServiceHandler struct{}
 
@@ -170,6 +222,10 @@ func (UnimplementedBackupServiceHandler) GetBackupSettings(context.Context, *v1.
 
 func (UnimplementedBackupServiceHandler) ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest, BackupServiceReadOpeningStateServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "pollard.v1.BackupService.ReadOpeningState is not implemented")
+}
+
+func (UnimplementedBackupServiceHandler) ReadChainState(context.Context, *v1.ReadChainStateRequest, BackupServiceReadChainStateServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "pollard.v1.BackupService.ReadChainState is not implemented")
 }
 
 func (UnimplementedBackupServiceHandler) ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error) {
@@ -202,6 +258,14 @@ func (c *backupServiceClient) ReadOpeningState(ctx context.Context, req *v1.Read
 		return BackupServiceReadOpeningStateClientStream{}, err
 	}
 	return BackupServiceReadOpeningStateClientStream{stream: stream}, nil
+}
+
+func (c *backupServiceClient) ReadChainState(ctx context.Context, req *v1.ReadChainStateRequest) (BackupServiceReadChainStateClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, backupServiceReadChainStateSpec(), req)
+	if err != nil {
+		return BackupServiceReadChainStateClientStream{}, err
+	}
+	return BackupServiceReadChainStateClientStream{stream: stream}, nil
 }
 
 func (c *backupServiceClient) ReadImportedReferences(ctx context.Context, req *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error) {
@@ -248,6 +312,14 @@ func (h backupServiceHandler) readOpeningState(ctx context.Context, _ connect.Sp
 		return err
 	}
 	return h.svc.ReadOpeningState(ctx, &req, BackupServiceReadOpeningStateServerStream{stream: stream})
+}
+
+func (h backupServiceHandler) readChainState(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReadChainStateRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.ReadChainState(ctx, &req, BackupServiceReadChainStateServerStream{stream: stream})
 }
 
 func (h backupServiceHandler) readImportedReferences(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
