@@ -23,17 +23,17 @@ func (g *groupHasher) addGroup(group uint32) {
 	}
 }
 
-// hashRange is hashGroups for the leaves from start to before end.
+// hashRange writes to output one hash for each group of the leaves from start to before end.
 func (g *groupHasher) hashRange(output []byte, source LeafSource, start, end int) {
 	g.indexes = g.indexes[:0]
 	for index := start; index < end; index += GroupSize {
 		g.addGroup(uint32(index / GroupSize))
 	}
-	runBulkStep(func() { g.hashGroups(output, source) })
+	runBulkStep(func() { batchhash.HashPairs(output, g.computeChildren(source)) })
 }
 
-// hashGroups writes one hash per group to output.
-func (g *groupHasher) hashGroups(output []byte, source LeafSource) {
+// computeChildren returns the two children of each group's node.
+func (g *groupHasher) computeChildren(source LeafSource) []byte {
 	g.leaves = resize(g.leaves, len(g.indexes)*LeafBytes)
 	source.ReadLeaves(g.leaves, g.indexes)
 	input := g.leaves
@@ -42,7 +42,7 @@ func (g *groupHasher) hashGroups(output []byte, source LeafSource) {
 		batchhash.HashPairs(g.levels[level], input)
 		input = g.levels[level]
 	}
-	batchhash.HashPairs(output, input)
+	return input
 }
 
 // appendSiblings appends the siblings at level, which is below groupLevel, of the multiproof for indexes, whose groups were

@@ -6,11 +6,10 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 	"github.com/pollard-pay/pollard/internal/platform/freelist"
-	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 // BatchSize is the number of groups, or of nodes of a level, that an update takes at a time. Their inputs stay in the
-// processor's first cache, and the next batch is loaded while one is hashed.
+// processor's first cache.
 const BatchSize = batchhash.PairLaneCount
 
 // updater holds the buffers of one update.
@@ -18,7 +17,6 @@ type updater struct {
 	// indexes has the changed nodes of the current level, ascending, and parents those of the next.
 	indexes, parents []uint32
 	groups           groupHasher
-	groupHashes      [BatchSize * hashBytes]byte
 
 	// siblings grows only if needsProof is set. groupSiblings has those of the levels below groupLevel until all are known.
 	needsProof    bool
@@ -89,24 +87,15 @@ func setAncestors(buffer, indexes []uint32, levelCount int) []uint32 {
 	return ancestors[:count]
 }
 
-// getBatch returns the BatchSize indexes from first on, or as many as there are.
-func getBatch(indexes []uint32, first int) []uint32 {
-	return indexes[min(first, len(indexes)):min(first+BatchSize, len(indexes))]
-}
-
 // hashGroups stores the hashes of the groups of leaves in nodes, and makes them the changed nodes. leafCount is Multiproof.LeafCount.
 func (u *updater) hashGroups(nodes []byte, source LeafSource, leaves []uint32, leafCount int) {
 	u.indexes = setAncestors(u.indexes, leaves, groupLevel)
 	for batch := range slices.Chunk(u.indexes, BatchSize) {
-		prefetch.Elements(nodes, hashBytes, batch)
 		u.groups.indexes = u.groups.indexes[:0]
 		for _, group := range batch {
 			u.groups.addGroup(group)
 		}
-		u.groups.hashGroups(u.groupHashes[:], source)
-		for position, group := range batch {
-			copyHash(getHash(nodes, group), getHash(u.groupHashes[:], uint32(position)))
-		}
+		batchhash.HashPairsAt(nodes, u.groups.computeChildren(source), batch, nil)
 		if u.needsProof {
 			count, _ := slices.BinarySearch(leaves[:min(len(leaves), BatchSize*GroupSize)], (batch[len(batch)-1]+1)*GroupSize)
 			for level := range groupLevel {
@@ -125,11 +114,9 @@ func (u *updater) hashGroups(nodes []byte, source LeafSource, leaves []uint32, l
 func (u *updater) hashLevel(parents, children []byte, previousCount uint32) {
 	u.parents = setAncestors(u.parents, u.indexes, 1)
 	changed := u.indexes
-	for first := 0; first < len(u.parents); first += BatchSize {
-		batch := getBatch(u.parents, first)
-		// A node shares its cache line with its sibling, which the next level needs.
-		prefetch.Elements(parents, hashBytes, batch)
-		batchhash.HashPairsAt(parents, children, batch)
+	for batch := range slices.Chunk(u.parents, BatchSize) {
+		// A node shares its cache line with its sibling, so writing the parents loads the next level's input.
+		batchhash.HashPairsAt(parents, children, batch, batch)
 		if u.needsProof {
 			changed = u.appendSiblings(children, changed, len(batch), previousCount)
 		}

@@ -8,4 +8,6 @@ func hashLanes(*digestRows, *[laneCount][laneBytes]byte, int) {
 	panic("hashLanes requires hasKernel")
 }
 
-func hashPairLanes(_, _ []byte, _ *[PairLaneCount]uint32) { panic("hashPairLanes requires hasKernel") }
+func hashPairLanes(_, _ []byte, _, _ *[PairLaneCount]uint32) {
+	panic("hashPairLanes requires hasKernel")
+}

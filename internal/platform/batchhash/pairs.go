@@ -3,10 +3,11 @@ package batchhash
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/prysmaticlabs/gohashtree"
+
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 const (
@@ -31,7 +32,8 @@ func HashPairs(output, input []byte) {
 		count := min(len(input)/PairBytes, PairLaneCount)
 		hashes, pairs := output[:count*sha256.Size], input[:count*PairBytes]
 		if hasKernel && count >= minPairLanes {
-			hashPaddedLanes(hashes, pairs, consecutiveIndexes[:count])
+			lanes := padLanes(consecutiveIndexes[:count])
+			hashPairLanes(hashes, pairs, &lanes, &lanes)
 		} else {
 			hashWithLibrary(hashes, pairs)
 		}
@@ -39,42 +41,49 @@ func HashPairs(output, input []byte) {
 	}
 }
 
-// HashPairsAt sets, for each of indexes, the hash at that index of output to that of the pair at that index of input. The
-// arrays must not overlap.
-func HashPairsAt(output, input []byte, indexes []uint32) {
-	for batch := range slices.Chunk(indexes, PairLaneCount) {
-		if hasKernel && len(batch) >= minPairLanes {
-			hashPaddedLanes(output, input, batch)
-		} else {
-			hashGathered(output, input, batch)
-		}
+// HashPairsAt sets the hash at outputIndexes[i] of output to that of the pair at inputIndexes[i] of input. It takes up to
+// PairLaneCount indexes of each kind, and nil inputIndexes count from 0. It prefetches the outputs.
+func HashPairsAt(output, input []byte, outputIndexes, inputIndexes []uint32) {
+	if inputIndexes == nil {
+		inputIndexes = consecutiveIndexes[:]
 	}
+	inputIndexes = inputIndexes[:len(outputIndexes)]
+	if !hasKernel || len(outputIndexes) < minPairLanes {
+		hashGathered(output, input, outputIndexes, inputIndexes)
+		return
+	}
+	outputLanes, inputLanes := padLanes(outputIndexes), padLanes(inputIndexes)
+	var lastOutput, lastInput uint32
+	for lane := range len(outputIndexes) {
+		lastOutput, lastInput = max(lastOutput, outputLanes[lane]), max(lastInput, inputLanes[lane])
+	}
+	if int(lastOutput) >= len(output)/sha256.Size || int(lastInput) >= len(input)/PairBytes {
+		panic(fmt.Sprintf("hash %d is outside an output of %d bytes, or pair %d outside an input of %d", lastOutput, len(output), lastInput, len(input)))
+	}
+	hashPairLanes(output, input, &outputLanes, &inputLanes)
 }
 
-// hashPaddedLanes takes 1 to PairLaneCount indexes. The spare lanes repeat the last one.
-func hashPaddedLanes(output, input []byte, indexes []uint32) {
-	if highest := int(slices.Max(indexes)); highest >= len(input)/PairBytes || highest >= len(output)/sha256.Size {
-		panic(fmt.Sprintf("pair index %d is outside an input of %d bytes or an output of %d", highest, len(input), len(output)))
-	}
-	var lanes [PairLaneCount]uint32
+// padLanes takes 1 to PairLaneCount indexes. The spare lanes repeat the last one.
+func padLanes(indexes []uint32) (lanes [PairLaneCount]uint32) {
 	for lane := copy(lanes[:], indexes); lane < len(lanes); lane++ {
-		lanes[lane] = lanes[lane-1]
+		lanes[lane] = indexes[len(indexes)-1]
 	}
-	hashPairLanes(output, input, &lanes)
+	return lanes
 }
 
 var gatherBuffers = sync.Pool{New: func() any { return new([PairLaneCount * PairBytes]byte) }}
 
-// hashGathered is hashPaddedLanes without the kernel.
-func hashGathered(output, input []byte, indexes []uint32) {
+// hashGathered is HashPairsAt without the kernel.
+func hashGathered(output, input []byte, outputIndexes, inputIndexes []uint32) {
 	buffer := gatherBuffers.Get().(*[PairLaneCount * PairBytes]byte)
 	defer gatherBuffers.Put(buffer)
+	prefetch.Elements(output, sha256.Size, outputIndexes)
 	pairs := buffer[:0]
-	for _, index := range indexes {
+	for _, index := range inputIndexes {
 		pairs = append(pairs, input[int(index)*PairBytes:][:PairBytes]...)
 	}
 	hashWithLibrary(pairs[:len(pairs)/2], pairs)
-	for lane, index := range indexes {
+	for lane, index := range outputIndexes {
 		copy(output[int(index)*sha256.Size:][:sha256.Size], pairs[lane*sha256.Size:])
 	}
 }

@@ -2,13 +2,13 @@ package batchhash
 
 import "math/bits"
 
-// hashPairLanes is HashPairsAt for PairLaneCount indexes, which must be within both arrays. It reads all pairs before it writes.
-func hashPairLanes(output, input []byte, indexes *[PairLaneCount]uint32) {
-	runPairKernel(&output[0], &input[0], indexes, &initialHash, &roundConstants, &paddingConstants, &byteSwapIndexes, &transposeIndexes)
+// hashPairLanes is HashPairsAt for PairLaneCount indexes, which must be within their arrays. It reads all pairs before it writes.
+func hashPairLanes(output, input []byte, outputIndexes, inputIndexes *[PairLaneCount]uint32) {
+	runPairKernel(&output[0], &input[0], outputIndexes, inputIndexes, &initialHash, &roundConstants, &paddingConstants, &byteSwapIndexes, &transposeIndexes)
 }
 
 //go:noescape
-func runPairKernel(output, input *byte, indexes *[PairLaneCount]uint32, initial *[8]uint32, constants, paddingConstants *[64]uint32, byteSwap *[4]uint32, transpose *[4][2][laneCount]uint32)
+func runPairKernel(output, input *byte, outputIndexes, inputIndexes *[PairLaneCount]uint32, initial *[8]uint32, constants, paddingConstants *[64]uint32, byteSwap *[4]uint32, transpose *[4][2][laneCount]uint32)
 
 // paddingConstants has, for each round, its constant plus its word of the block that pads a pair (FIPS 180-4, section 6.2.2).
 var paddingConstants = func() [64]uint32 {

@@ -55,22 +55,27 @@
 	VPADDD.BCST (row*4)(R8), x, x; VPADDD.BCST (row*4)(R8), y, y; VMOVDQA32 x, (row*128)(R10); VMOVDQA32 y, (row*128+64)(R10)
 #define END_PADDING_BLOCK(row, x, y) VPADDD (row*128)(R10), x, x; VPADDD (row*128+64)(R10), y, y; VPSHUFB Z15, x, x; VPSHUFB Z15, y, y
 
+// The outputs are prefetched four at a time, between the rounds. All at once would wait for the processor's miss buffers.
+#define PREFETCH_OUTPUT(lane) MOVL (lane*4)(R11), BX; SHLQ $5, BX; PREFETCHT0 (DI)(BX*1)
+#define PREFETCH_OUTPUTS PREFETCH_OUTPUT(0); PREFETCH_OUTPUT(1); PREFETCH_OUTPUT(2); PREFETCH_OUTPUT(3); ADDQ $16, R11
+
 // After TRANSPOSE_EIGHT, a register has the digests of the lanes lane and lane + 8.
 #define STORE_DIGESTS(lane, x) \
 	MOVL (lane*4)(DX), BX; SHLQ $5, BX; VEXTRACTI64X4 $0, x, (DI)(BX*1); \
 	MOVL (lane*4+32)(DX), BX; SHLQ $5, BX; VEXTRACTI64X4 $1, x, (DI)(BX*1)
 
 // pairs_amd64.go declares the arguments. The frame has 64 bytes more than the schedule, which it aligns.
-TEXT ·runPairKernel(SB), 0, $8256-64
+TEXT ·runPairKernel(SB), 0, $8256-72
+	MOVQ            output+0(FP), DI
 	MOVQ            input+8(FP), SI
-	MOVQ            indexes+16(FP), DX
-	MOVQ            initial+24(FP), R8
-	MOVQ            byteSwap+48(FP), R12
-	MOVQ            transpose+56(FP), R9
+	MOVQ            outputIndexes+16(FP), DX
+	MOVQ            inputIndexes+24(FP), R11
+	MOVQ            initial+32(FP), R8
+	MOVQ            byteSwap+56(FP), R12
+	MOVQ            transpose+64(FP), R9
 	LEAQ            63(SP), R10
 	ANDQ            $-64, R10
 	VBROADCASTI32X4 (R12), Z19
-	MOVQ            DX, R11
 	MOVQ            R10, CX
 	MOVQ            $2, R13
 
@@ -94,23 +99,26 @@ loadSet:
 	JNZ  loadSet
 
 	EACH_VARIABLE(INITIALIZE)
-	MOVQ constants+32(FP), AX
+	MOVQ constants+40(FP), AX
 	MOVQ R10, CX
+	MOVQ DX, R11
 	MOVQ $6, R13
 
 schedulingRounds:
+	PREFETCH_OUTPUTS
 	EIGHT_ROUNDS(ADD_AND_SCHEDULE)
 	DECQ R13
 	JNZ  schedulingRounds
 	MOVQ $2, R13
 
 lastRounds:
+	PREFETCH_OUTPUTS
 	EIGHT_ROUNDS(ADD_WORD)
 	DECQ R13
 	JNZ  lastRounds
 
 	EACH_VARIABLE(END_MESSAGE_BLOCK)
-	MOVQ paddingConstants+40(FP), AX
+	MOVQ paddingConstants+48(FP), AX
 	MOVQ $8, R13
 
 paddingRounds:
@@ -120,7 +128,6 @@ paddingRounds:
 
 	VBROADCASTI32X4 (R12), Z15
 	EACH_VARIABLE(END_PADDING_BLOCK)
-	MOVQ output+0(FP), DI
 
 	// The transposition needs Z16 to Z18.
 	VMOVDQA32 Z16, Z0

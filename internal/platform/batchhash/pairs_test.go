@@ -34,17 +34,18 @@ func TestHashPairsEqualsSHA256(t *testing.T) {
 
 func TestHashPairsAtWritesOnlyItsIndexes(t *testing.T) {
 	input, random := createRandomPairs(testPairCount), rand.New(rand.NewPCG(1, 2))
-	for count := 0; count <= testPairCount; count++ {
-		var indexes []uint32
+	for count := 0; count <= PairLaneCount; count++ {
+		var outputIndexes, inputIndexes []uint32
 		actual, expected := make([]byte, len(input)/2), make([]byte, len(input)/2)
-		for _, index := range random.Perm(testPairCount)[:count] {
-			hash := sha256.Sum256(input[index*PairBytes:][:PairBytes])
-			copy(expected[index*sha256.Size:], hash[:])
-			indexes = append(indexes, uint32(index))
+		for _, outputIndex := range random.Perm(testPairCount)[:count] {
+			inputIndex := random.IntN(testPairCount)
+			hash := sha256.Sum256(input[inputIndex*PairBytes:][:PairBytes])
+			copy(expected[outputIndex*sha256.Size:], hash[:])
+			outputIndexes, inputIndexes = append(outputIndexes, uint32(outputIndex)), append(inputIndexes, uint32(inputIndex))
 		}
-		HashPairsAt(actual, input, indexes)
+		HashPairsAt(actual, input, outputIndexes, inputIndexes)
 		if !bytes.Equal(actual, expected) {
-			t.Fatalf("the output for the indexes %v differs from crypto/sha256's", indexes)
+			t.Fatalf("the output at %v for the pairs %v differs from crypto/sha256's", outputIndexes, inputIndexes)
 		}
 	}
 }
@@ -57,7 +58,7 @@ func TestHashPairsAtPanicsOutsideItsArrays(t *testing.T) {
 					t.Error("HashPairsAt did not panic")
 				}
 			}()
-			HashPairsAt(make([]byte, sizes[0]*sha256.Size), make([]byte, sizes[1]*PairBytes), consecutiveIndexes[:])
+			HashPairsAt(make([]byte, sizes[0]*sha256.Size), make([]byte, sizes[1]*PairBytes), consecutiveIndexes[:], nil)
 		})
 	}
 }
