@@ -186,14 +186,6 @@ func (r *longRecords) removeRecord(handle longHandle) {
 	r.count--
 }
 
-func (r *longRecords) clone() longRecords {
-	clone := longRecords{count: r.count}
-	for _, source := range r.slabs {
-		clone.slabs = append(clone.slabs, slab{slots: cloneArray(nil, source.slots), freeSlot: source.freeSlot})
-	}
-	return clone
-}
-
 func appendSizedRecord(buffer, long []byte) []byte {
 	if len(long) > maxLongRecordBytes {
 		panic(fmt.Sprintf("long record has %d bytes, above the limit of %d", len(long), maxLongRecordBytes))
@@ -223,18 +215,22 @@ func (a *recordArray) getLongRecord(record []byte) []byte {
 func (a *recordArray) clearRecord(record []byte) {
 	if handle, isLong := a.findLongHandle(record); isLong {
 		a.long.removeRecord(handle)
+		a.recordSlotWrite(handle)
 	}
 	clear(record)
 }
 
 // setLongRecord replaces a result of accessRecord by a marker for a copy of long.
 func (a *recordArray) setLongRecord(record, long []byte) {
-	if handle, isLong := a.findLongHandle(record); isLong && handle.getClass() == len(long)/slotStepBytes {
+	handle, isLong := a.findLongHandle(record)
+	if isLong && handle.getClass() == len(long)/slotStepBytes {
 		appendSizedRecord(a.long.getSlot(handle)[:0], long)
-		return
+	} else {
+		a.clearRecord(record)
+		handle = a.long.addRecord(long)
+		a.writeLongMarker(record, handle)
 	}
-	a.clearRecord(record)
-	a.writeLongMarker(record, a.long.addRecord(long))
+	a.recordSlotWrite(handle)
 }
 
 // attachLongRecords completes an array whose markers have no handles. encoded has a result of appendSizedRecord for each.

@@ -48,26 +48,9 @@ type recordArray struct {
 	// accesses grows while isRecording is set.
 	isRecording bool
 	accesses    accessLog
+	// clones are the copies in progress, which learn of every access.
+	clones []*arrayClone
 }
-
-// cloneArray copies source, into buffer if that is large enough.
-func cloneArray(buffer, source []byte) []byte {
-	if cap(buffer) < len(source) {
-		buffer = merkle.AllocateArray(len(source))
-	}
-	// The runtime cannot preempt a copy, so a long one would extend the garbage collector's pauses.
-	const stepBytes = 256 << 10
-	buffer = buffer[:0]
-	for step := range slices.Chunk(source, stepBytes) {
-		buffer = appendPreemptibly(buffer, step)
-	}
-	return buffer
-}
-
-// appendPreemptibly is not inlined, so each call checks for preemption.
-//
-//go:noinline
-func appendPreemptibly(buffer, data []byte) []byte { return append(buffer, data...) }
 
 func (a *recordArray) isPartial() bool { return a.positions != nil || a.base != nil }
 
@@ -103,6 +86,9 @@ func (a *recordArray) accessRecord(index uint32) []byte {
 		a.records = merkle.GrowArray(a.records, len(a.records)+a.recordBytes)
 	}
 	record := a.getRecordAt(int(index))
+	for _, clone := range a.clones {
+		clone.accessedRecords = append(clone.accessedRecords, index)
+	}
 	if a.isRecording {
 		a.accesses.indexes, a.accesses.originals = append(a.accesses.indexes, index), append(a.accesses.originals, record...)
 		if a.long.count > 0 {

@@ -91,30 +91,6 @@ func (s *State) listArrays() []*recordArray {
 	return append([]*recordArray{&s.accounts, &s.holds, &s.extensions}, s.upperArrays...)
 }
 
-// Clone returns an independent copy.
-func (s *State) Clone() *State { return s.CloneInto(nil) }
-
-// CloneBuffer is memory for the accounts of one clone.
-type CloneBuffer []byte
-
-// NewCloneBuffer takes the page faults of a clone in advance. They cost several times as much as the copy.
-func NewCloneBuffer(accountCount uint64) CloneBuffer {
-	return merkle.AllocateArray(int(accountCount) * accountBytes)
-}
-
-// CloneInto is Clone, and takes ownership of buffer.
-func (s *State) CloneInto(buffer CloneBuffer) *State {
-	clone := assembleState(s.clone(), cloneArray(buffer, s.accounts.records), cloneArray(nil, s.holds.records), cloneArray(nil, s.extensions.records))
-	for _, source := range s.upperArrays {
-		clone.addUpperArray().records = cloneArray(nil, source.records)
-	}
-	sources := s.listArrays()
-	for position, array := range clone.listArrays() {
-		array.long = sources[position].long.clone()
-	}
-	return clone
-}
-
 // SaltKey returns the argument of NewState.
 func (s *State) SaltKey() SaltKey { return s.saltKey }
 

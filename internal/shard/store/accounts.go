@@ -80,16 +80,20 @@ func countRecordValues(marker state.ShortWords, firstValue uint64) int {
 	return len(state.AccountWords{})
 }
 
-// CloneState returns a copy of the final state and the entry of its last block. It delays a Commit by one
-// copy in memory.
+// CloneState returns a copy of the final state and the entry of its last block. Commits continue while it copies.
 func (s *Store) CloneState() (*state.State, block.Entry) {
-	s.mutex.RLock()
-	accountCount := s.state.AccountCount()
-	s.mutex.RUnlock()
-	buffer := state.NewCloneBuffer(accountCount)
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.state.CloneInto(buffer), s.tip
+	s.mutex.Lock()
+	cloner := s.state.StartClone()
+	s.mutex.Unlock()
+	cloner.AllocateMemory()
+	for hasMore := true; hasMore; {
+		s.mutex.RLock()
+		hasMore = cloner.CopyStep()
+		s.mutex.RUnlock()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cloner.Finish(), s.tip
 }
 
 // GetAccountID returns the ID of the account at accountIndex, if that exists.

@@ -118,7 +118,7 @@ func (r *replicaBenchmark) measureWrites(prefix string, minCount, blockTransfers
 // storeBlocks looks for duplicates of each block's operations, saves it and commits it. It lets each flush
 // finish, as it does at any real block rate, and ends when no background job is left.
 func (r *replicaBenchmark) storeBlocks(blocks []testBlock, done func()) {
-	if r.store.isFlushing || len(blocks) == 0 && r.store.jobs.runningCount > 0 {
+	if r.store.flush.phase != flushIdle || len(blocks) == 0 && r.store.jobs.runningCount > 0 {
 		r.options.Loop.AfterFunc(5*time.Millisecond, func() { r.storeBlocks(blocks, done) })
 		return
 	}

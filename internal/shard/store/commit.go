@@ -102,9 +102,9 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	buffers.entries[historyTree] = info.appendEntries(history, header.Number)
 	for tree, entries := range buffers.entries {
 		s.trees[tree].AddEntries(entries)
-		s.unflushedEntries += len(entries)
+		s.flush.entryCount += len(entries)
 	}
-	s.unflushedEntries += blockOverheadEntries
+	s.flush.entryCount += blockOverheadEntries
 	s.recent.addBlock(entry, body, encoded, buffers.recordValues, s.catalog.seed)
 	s.activity.addBlock(&s.tip, entry, body)
 	s.tip, s.tipCommitStart = *entry, info.commitStart

@@ -79,7 +79,7 @@ func (d *deleter) schedule() {
 			d.mayForceSnapshot = false
 			s.forceSnapshot()
 		}
-		s.needsTrim = true
+		s.merges.needsTrim = true
 		s.maybeStartMerge()
 		d.finishJob(d.isPending)
 	})

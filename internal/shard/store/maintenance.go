@@ -10,6 +10,33 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
+// flushPhase advances in the order of its values, and then returns to flushIdle.
+type flushPhase uint8
+
+const (
+	flushIdle flushPhase = iota
+	// flushSyncingLog has frozen the memtables, and waits until their commits are durable.
+	flushSyncingLog
+	flushWritingTables
+)
+
+// flushProgress decides when the memtables become tables.
+type flushProgress struct {
+	phase flushPhase
+	// indexedNumber is the last block that the manifest's tables cover.
+	indexedNumber block.Number
+	// entryCount has been added since the last flush started, at startTime. The next one is due from threshold on.
+	entryCount, threshold int
+	startTime             time.Time
+}
+
+// mergeProgress allows one job of each class at a time.
+type mergeProgress struct {
+	isRunning [index.MergeClassCount]bool
+	// needsTrim is set while the index tables may have cold entries to remove.
+	needsTrim bool
+}
+
 // drawThreshold returns a random value from half to one and a half times average, so that stores with
 // equal load do their background work at different times.
 func (s *Store) drawThreshold(average int) int {
@@ -33,30 +60,32 @@ func (m *manifest) countIndexedEntries() int {
 }
 
 func (s *Store) isFlushDue() bool {
-	if s.unflushedEntries < max(s.flushThreshold, 1) {
+	if s.flush.entryCount < max(s.flush.threshold, 1) {
 		return false
 	}
 	// The interval varies with the threshold, so that stores with equal load do not flush together.
 	tuning := &s.options.Tuning
-	return s.unflushedEntries >= tuning.MemtableGrowth*s.flushThreshold ||
-		s.options.Loop.Now().Sub(s.flushTime) >= busyFlushInterval*time.Duration(s.flushThreshold)/time.Duration(tuning.MemtableEntries)
+	return s.flush.entryCount >= tuning.MemtableGrowth*s.flush.threshold ||
+		s.options.Loop.Now().Sub(s.flush.startTime) >= busyFlushInterval*time.Duration(s.flush.threshold)/time.Duration(tuning.MemtableEntries)
 }
 
 // IsFlushBehind reports whether a flush is running although the next one has enough entries. Commit never waits, so a
 // caller that nothing else paces must, or the memtables grow with all that it commits.
-func (s *Store) IsFlushBehind() bool { return s.isFlushing && s.unflushedEntries >= s.flushThreshold }
+func (s *Store) IsFlushBehind() bool {
+	return s.flush.phase != flushIdle && s.flush.entryCount >= s.flush.threshold
+}
 
 // maybeStartFlush writes the memtables as tables, after the commits that they derive from are durable.
 func (s *Store) maybeStartFlush() {
-	if s.isFlushing || !s.isFlushDue() || s.jobs.isStopped() {
+	if s.flush.phase != flushIdle || !s.isFlushDue() || s.jobs.isStopped() {
 		return
 	}
 	// The end of the log would not do for replayFrom: it may follow a sync marker, which is not synced.
-	number, entryCount, replayFrom := s.tip.Header.Number, s.unflushedEntries, s.tipCommitStart
+	number, entryCount, replayFrom := s.tip.Header.Number, s.flush.entryCount, s.tipCommitStart
 	for _, saved := range s.saved {
 		replayFrom = min(replayFrom, saved.start)
 	}
-	s.isFlushing, s.unflushedEntries, s.flushThreshold, s.flushTime = true, 0, s.drawFlushThreshold(), s.options.Loop.Now()
+	s.flush = flushProgress{phase: flushSyncingLog, indexedNumber: s.flush.indexedNumber, threshold: s.drawFlushThreshold(), startTime: s.options.Loop.Now()}
 	for _, tree := range s.trees {
 		tree.FreezeMemtable()
 	}
@@ -64,9 +93,10 @@ func (s *Store) maybeStartFlush() {
 		if s.jobs.isStopped() {
 			return
 		}
+		s.flush.phase = flushWritingTables
 		s.jobs.runInSlot(flushSlots, func(slot *jobSlot) error { return s.flushMemtables(slot, number, replayFrom) }, func() {
-			s.isFlushing, s.indexedNumber = false, number
-			s.entriesSinceSnapshot += entryCount
+			s.flush.phase, s.flush.indexedNumber = flushIdle, number
+			s.snapshot.entryCount += entryCount
 			s.maybeStartFlush()
 			s.maybeStartMerge()
 			s.maybeListSnapshot()
@@ -95,24 +125,26 @@ func (s *Store) flushMemtables(slot *jobSlot, number block.Number, replayFrom lo
 func (s *Store) maybeStartMerge() {
 	for class, slots := range [...]chan *jobSlot{index.SmallMerge: smallJobSlots, index.LargeMerge: largeJobSlots} {
 		class := index.MergeClass(class)
-		shouldTrim := s.needsTrim && class == index.SmallMerge
-		if s.isMerging[class] || s.jobs.isStopped() || !shouldTrim && !s.needsMerge(class) {
+		shouldTrim := s.merges.needsTrim && class == index.SmallMerge
+		if s.merges.isRunning[class] || s.jobs.isStopped() || !shouldTrim && !s.needsMerge(class) {
 			continue
 		}
-		s.isMerging[class], s.needsTrim = true, s.needsTrim && !shouldTrim
+		s.merges.isRunning[class], s.merges.needsTrim = true, s.merges.needsTrim && !shouldTrim
 		hasChanged := false
 		s.jobs.runInSlot(slots, func(*jobSlot) error {
 			for tree := range s.trees {
 				isEdited, err := s.mergeTables(tree, class, shouldTrim)
-				if hasChanged = hasChanged || isEdited; err != nil {
+				hasChanged = hasChanged || isEdited
+				if err != nil {
 					return err
 				}
 			}
 			return nil
 		}, func() {
 			// A trim does one step at a time, and stops at the inputs of a large merge.
-			s.needsTrim = s.needsTrim || hasChanged && s.GetColdNumber() > 0 && (shouldTrim || class == index.LargeMerge)
-			if s.isMerging[class] = false; hasChanged || s.needsTrim {
+			s.merges.needsTrim = s.merges.needsTrim || hasChanged && s.GetColdNumber() > 0 && (shouldTrim || class == index.LargeMerge)
+			s.merges.isRunning[class] = false
+			if hasChanged || s.merges.needsTrim {
 				s.maybeStartMerge()
 			}
 		})

@@ -13,9 +13,9 @@ func TestOnlyABusyStoreGrowsItsMemtables(t *testing.T) {
 		f.tuning.MemtableGrowth, f.tuning.SnapshotEntries = growth, 1e6
 		requireNoError(t, f.openStore())
 		for number := 1; number <= blockCount; number++ {
-			previous := f.store.indexedNumber
+			previous := f.store.flush.indexedNumber
 			f.commitThrough(number)
-			if f.scheduler.RunFor(blockInterval); f.store.indexedNumber != previous {
+			if f.scheduler.RunFor(blockInterval); f.store.flush.indexedNumber != previous {
 				flushCount++
 			}
 		}

@@ -29,7 +29,7 @@ func Open(options Options) (*Store, error) {
 			return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 		}
 	}
-	s.flushThreshold, s.snapshotThreshold = s.drawFlushThreshold(), s.drawSnapshotThreshold()
+	s.flush.threshold, s.snapshot.threshold = s.drawFlushThreshold(), s.drawSnapshotThreshold()
 	s.scrubber = scrubber{store: s, cancelTimer: func() {}}
 	s.deleter.store = s
 	options.Loop.Post(s.scrubber.scheduleStep)
@@ -127,8 +127,8 @@ func (s *Store) loadIndexedState() (err error) {
 		snapshot.Entry = entry.AppendEncoding(nil)
 	}
 	s.state, s.tip, err = s.rebuildState(current.Snapshot, current.IndexedNumber)
-	s.indexedNumber = current.IndexedNumber
-	s.entriesSinceSnapshot = current.countIndexedEntries() - current.Snapshot.IndexedEntries
+	s.flush.indexedNumber = current.IndexedNumber
+	s.snapshot.entryCount = current.countIndexedEntries() - current.Snapshot.IndexedEntries
 	return err
 }
 

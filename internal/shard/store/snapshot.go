@@ -27,26 +27,48 @@ type snapshotInfo struct {
 
 func (i *snapshotInfo) formatName() string { return fmt.Sprintf("state-%d.snapshot", i.Number) }
 
+// snapshotPhase advances in the order of its values, and then returns to snapshotIdle.
+type snapshotPhase uint8
+
+const (
+	snapshotIdle snapshotPhase = iota
+	snapshotWritingFile
+	// snapshotAwaitingFlush lasts until the tables cover the file's block.
+	snapshotAwaitingFlush
+	snapshotUpdatingManifest
+)
+
+// snapshotProgress decides when the state is written.
+type snapshotProgress struct {
+	phase snapshotPhase
+	// written describes the new file in snapshotAwaitingFlush.
+	written snapshotInfo
+	// entryCount has been flushed since the last snapshot started. The next one is due from threshold on.
+	entryCount, threshold int
+}
+
 // forceSnapshot takes a snapshot soon, unless no block has followed the last one.
 func (s *Store) forceSnapshot() {
-	s.flushThreshold, s.snapshotThreshold = 0, 0
-	if s.maybeStartFlush(); !s.isFlushing {
+	s.flush.threshold, s.snapshot.threshold = 0, 0
+	s.maybeStartFlush()
+	if s.flush.phase == flushIdle {
 		s.maybeStartSnapshot()
 	}
 }
 
 func (s *Store) maybeStartSnapshot() {
-	if s.isSnapshotting || s.entriesSinceSnapshot < max(s.snapshotThreshold, 1) || s.jobs.isStopped() {
+	if s.snapshot.phase != snapshotIdle || s.snapshot.entryCount < max(s.snapshot.threshold, 1) || s.jobs.isStopped() {
 		return
 	}
-	s.isSnapshotting, s.entriesSinceSnapshot, s.snapshotThreshold = true, 0, s.drawSnapshotThreshold()
+	s.snapshot = snapshotProgress{phase: snapshotWritingFile, threshold: s.drawSnapshotThreshold()}
 	var info snapshotInfo
 	s.jobs.runInSlot(smallJobSlots, func(*jobSlot) (err error) {
 		info, err = s.writeSnapshot()
 		return err
 	}, func() {
-		if s.unlistedSnapshot = &info; info.Number > s.indexedNumber {
-			s.flushThreshold = 0
+		s.snapshot.phase, s.snapshot.written = snapshotAwaitingFlush, info
+		if info.Number > s.flush.indexedNumber {
+			s.flush.threshold = 0
 			s.maybeStartFlush()
 		}
 		s.maybeListSnapshot()
@@ -86,18 +108,18 @@ func writeSnapshotFile(fs vfs.FS, directory string, state *state.State, entry *b
 
 // maybeListSnapshot adds the written snapshot to the manifest once the tables cover its block.
 func (s *Store) maybeListSnapshot() {
-	info := s.unlistedSnapshot
-	if info == nil || info.Number > s.indexedNumber || s.jobs.isStopped() {
+	info := s.snapshot.written
+	if s.snapshot.phase != snapshotAwaitingFlush || info.Number > s.flush.indexedNumber || s.jobs.isStopped() {
 		return
 	}
-	s.unlistedSnapshot = nil
+	s.snapshot.phase = snapshotUpdatingManifest
 	s.jobs.run(func() error {
 		return s.catalog.updateManifest(func(next *manifest) {
 			info.IndexedEntries = next.countIndexedEntries()
-			next.Snapshot = *info
+			next.Snapshot = info
 		})
 	}, func() {
-		s.isSnapshotting = false
+		s.snapshot.phase = snapshotIdle
 		s.deleter.schedule()
 		s.maybeStartSnapshot()
 	})

@@ -121,7 +121,7 @@ type content struct {
 	legacyRefunds sync.Map
 	recent        recentOperations
 
-	// mutex guards the fields below. Only the loop writes them, so it reads them without the mutex.
+	// mutex guards the fields below. Only the loop changes their values, so it reads them without the mutex.
 	mutex sync.RWMutex
 	state *state.State
 	tip   block.Entry
@@ -130,16 +130,10 @@ type content struct {
 	stateErr error
 
 	// The fields below belong to the loop.
-	tipCommitStart                          logPosition
-	indexedNumber                           block.Number
-	unlistedSnapshot                        *snapshotInfo // written, and waiting for a flush
-	unflushedEntries, flushThreshold        int
-	flushTime                               time.Time
-	entriesSinceSnapshot, snapshotThreshold int
-	isFlushing, isSnapshotting              bool
-	isMerging                               [index.MergeClassCount]bool
-	// needsTrim is set while the index tables may have cold entries to remove.
-	needsTrim bool
+	tipCommitStart logPosition
+	flush          flushProgress
+	snapshot       snapshotProgress
+	merges         mergeProgress
 
 	// activity is guarded by mutex.
 	activity activityLog
