@@ -17,16 +17,16 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 
 // routeOperations is linking.Routes.Route.
 func (n *Node) routeOperations(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
-	now, mayWait := n.loop.Now(), isPaced(len(operations), options.Wait)
-	if mayWait {
+	now, interval := n.loop.Now(), computeRoutingInterval(len(operations), len(n.hosts), options.Wait)
+	if interval > 0 {
 		deliver = n.routingPacer.trackCall(len(operations), deliver)
 	}
 	getShard := func(operation *block.Operation) block.ShardID { return operation.Shard(len(n.hosts)) }
 	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
 		n.routes[shard].loop.queueSubmission(queuedSubmission{n.routes[shard].router, group, indexes, options, deliver, now})
 	})
-	if mayWait {
-		n.routingPacer.requestRelease(now)
+	if interval > 0 {
+		n.routingPacer.requestRelease(now, interval)
 	} else {
 		n.routeQueuedSubmissions()
 	}

@@ -58,7 +58,7 @@ func (n *Node) createRoutes() {
 		current.chainLoop = newChainLoop(n, "router", current.applyUpdate, current.flushForwards)
 		n.routingLoops = append(n.routingLoops, current)
 	}
-	n.routingPacer = &submissionPacer{loop: n.loop, interval: routingInterval, release: n.routeQueuedSubmissions}
+	n.routingPacer = &submissionPacer{loop: n.loop, release: n.routeQueuedSubmissions}
 	for shard := range int(n.options.Genesis.GetShardCount()) {
 		loop := n.routingLoops[shard%len(n.routingLoops)]
 		created := router.New(router.Options{

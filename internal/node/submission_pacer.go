@@ -10,32 +10,44 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/pacer"
 )
 
+// These bound the wait of a small call for others, with which it shares wakeups, messages and system calls. See
+// journal/forward-batches.md.
 const (
-	// routingInterval is the longest wait of a small call for others, with which it shares wakeups, messages and system calls.
-	// See journal/forward-batches.md.
-	routingInterval = 2 * time.Millisecond
-	// minUnpacedOperations make a call large.
-	minUnpacedOperations = 64
+	// pendingRoutingInterval applies to a single operation whose caller awaits the pending receipt.
+	pendingRoutingInterval = 2 * time.Millisecond
+	// A call that awaits only final receipts may wait routingIntervalPerShard for each shard, within these bounds.
+	routingIntervalPerShard = 250 * time.Microsecond
+	minFinalRoutingInterval = pendingRoutingInterval
+	maxFinalRoutingInterval = 8 * time.Millisecond
+	// A call with unpacedOperationsPerShard for each shard, and at least minUnpacedOperations, fills its own messages.
+	unpacedOperationsPerShard = 16
+	minUnpacedOperations      = 64
 )
 
-// isPaced reports whether a call may wait for others. A batch gains little from that, so it does only if its caller awaits no
-// earlier receipt than the final one.
-func isPaced(operationCount int, wait receipt.Wait) bool {
-	return operationCount == 1 || operationCount > 1 && operationCount < minUnpacedOperations && wait == receipt.WaitFinal
+// computeRoutingInterval returns the longest time for which a call may wait for others, or 0.
+func computeRoutingInterval(operationCount, shardCount int, wait receipt.Wait) time.Duration {
+	switch {
+	case operationCount == 0 || operationCount >= max(minUnpacedOperations, unpacedOperationsPerShard*shardCount):
+		return 0
+	case wait == receipt.WaitFinal:
+		return min(max(time.Duration(shardCount)*routingIntervalPerShard, minFinalRoutingInterval), maxFinalRoutingInterval)
+	case operationCount == 1:
+		return pendingRoutingInterval
+	}
+	return 0
 }
 
 // submissionPacer decides when the routing loops wake for paced calls. It is safe for concurrent use.
 type submissionPacer struct {
-	loop     eventloop.Loop
-	interval time.Duration
+	loop eventloop.Loop
 	// release starts the calls that the routing loops have queued.
 	release func()
 
 	mutex sync.Mutex
 	pacer pacer.Pacer
-	// batchNumber counts the releases. hasTimer is set while a timer waits to make the next.
+	// batchNumber counts the releases. timerTime is that of the earliest timer that waits to make the next, or zero.
 	batchNumber uint64
-	hasTimer    bool
+	timerTime   time.Time
 }
 
 // pacedCall tells the pacer when a call ends.
@@ -67,12 +79,15 @@ func (c *pacedCall) handleUpdates(updates []receipt.Update) {
 	c.deliver(updates)
 }
 
-func (p *submissionPacer) requestRelease(now time.Time) {
+// requestRelease starts the queued calls at the latest interval after the previous release.
+func (p *submissionPacer) requestRelease(now time.Time, interval time.Duration) {
 	p.mutex.Lock()
 	p.pacer.QueueCall()
-	delay, batchNumber := p.pacer.GetDelay(now, p.interval), p.batchNumber
-	needsTimer := delay > 0 && !p.hasTimer
-	p.hasTimer = p.hasTimer || needsTimer
+	delay, batchNumber := p.pacer.GetDelay(now, interval), p.batchNumber
+	needsTimer := delay > 0 && (p.timerTime.IsZero() || now.Add(delay).Before(p.timerTime))
+	if needsTimer {
+		p.timerTime = now.Add(delay)
+	}
 	p.mutex.Unlock()
 	switch {
 	case delay == 0:
@@ -87,7 +102,7 @@ func (p *submissionPacer) releaseBatch(batchNumber uint64, now time.Time) {
 	p.mutex.Lock()
 	isCurrent := batchNumber == p.batchNumber
 	if isCurrent {
-		p.batchNumber, p.hasTimer = batchNumber+1, false
+		p.batchNumber, p.timerTime = batchNumber+1, time.Time{}
 		p.pacer.StartBatch(now)
 	}
 	p.mutex.Unlock()

@@ -23,12 +23,12 @@ func TestOnlyCallsBesideOpenOnesWaitForTheInterval(t *testing.T) {
 		loop := scheduler.NewProcess().NewLoop("")
 		startTime := loop.Now()
 		var releaseSeconds []int
-		p := &submissionPacer{loop: loop, interval: 10 * time.Second, release: func() {
+		p := &submissionPacer{loop: loop, release: func() {
 			releaseSeconds = append(releaseSeconds, int(loop.Now().Sub(startTime).Round(time.Second).Seconds()))
 		}}
 		for _, pauseSeconds := range []int{1, 1, 1, 1, 1, 1, 34, 20} {
 			deliver := p.trackCall(2, func([]receipt.Update) {})
-			p.requestRelease(loop.Now())
+			p.requestRelease(loop.Now(), 10*time.Second)
 			for update := range slices.Chunk(test.updates, 1) {
 				deliver(update)
 			}
@@ -36,6 +36,46 @@ func TestOnlyCallsBesideOpenOnesWaitForTheInterval(t *testing.T) {
 		}
 		if !slices.Equal(releaseSeconds, test.expected) {
 			t.Errorf("%s were released after %v s, expected %v s", test.name, releaseSeconds, test.expected)
+		}
+	}
+}
+
+func TestShortestIntervalOfABatchReleasesIt(t *testing.T) {
+	scheduler := simulator.NewScheduler(1)
+	loop := scheduler.NewProcess().NewLoop("")
+	releaseCount := 0
+	p := &submissionPacer{loop: loop, release: func() { releaseCount++ }}
+	// These calls stay open. The last release leaves no call queued, and expects eight.
+	for range 8 {
+		p.requestRelease(loop.Now(), 0)
+	}
+	releaseCount = 0
+	p.requestRelease(loop.Now(), 8*time.Second)
+	p.requestRelease(loop.Now(), 2*time.Second)
+	p.requestRelease(loop.Now(), 8*time.Second)
+	for _, expectedCount := range []int{0, 1, 1, 1, 1, 1, 1} {
+		scheduler.RunFor(1500 * time.Millisecond)
+		if releaseCount != expectedCount {
+			t.Fatalf("releaseCount is %d, expected %d", releaseCount, expectedCount)
+		}
+	}
+}
+
+func TestRoutingIntervalFollowsTheFanOutAndTheAwaitedReceipt(t *testing.T) {
+	for _, test := range []struct {
+		operationCount, shardCount int
+		wait                       receipt.Wait
+		expected                   time.Duration
+	}{
+		{1, 64, receipt.WaitAccepted, pendingRoutingInterval},
+		{2, 64, receipt.WaitOutcome, 0},
+		{1, 1, receipt.WaitFinal, minFinalRoutingInterval},
+		{100, 1, receipt.WaitFinal, 0},
+		{100, 64, receipt.WaitFinal, maxFinalRoutingInterval},
+		{8192, 64, receipt.WaitFinal, 0},
+	} {
+		if interval := computeRoutingInterval(test.operationCount, test.shardCount, test.wait); interval != test.expected {
+			t.Errorf("the interval of %+v is %v", test, interval)
 		}
 	}
 }

@@ -157,6 +157,32 @@ func TestBusyShardSkipsItsTurnButNotItsInterval(t *testing.T) {
 	}
 }
 
+func TestShardNearTheCapacityOfAProofSealsNoSmallBlocks(t *testing.T) {
+	const step, intervalCount = 10 * time.Millisecond, 20
+	f := newFixture(t)
+	offerLoad := func(weightPerInterval, intervalCount int) (blockCount int) {
+		blockCount = -len(f.sealed)
+		for range intervalCount * int(BlockInterval/step) {
+			f.requireStatus(f.submit("", f.newTransfers(weightPerInterval/int(BlockInterval/step), 2, 4)...), receipt.StatusAccepted)
+			f.advance(step)
+			f.commitBlocks()
+			if age := f.env.Now.Sub(f.sealer.openTime); f.sealer.builder.IsOpen() && age >= BlockInterval {
+				t.Fatalf("the open block is %v old, expected less than %v", age, BlockInterval)
+			}
+		}
+		return blockCount + len(f.sealed)
+	}
+	if blockCount, expected := offerLoad(block.MaxWeight*11/10, intervalCount), intervalCount*11/10; blockCount > expected+1 {
+		t.Errorf("%d blocks were sealed, expected at most %d", blockCount, expected+1)
+	}
+	if blockCount := offerLoad(block.MaxWeight*9/10, int(BlockInterval/resendGatherTime)); blockCount > int(BlockInterval/resendGatherTime)+1 {
+		t.Errorf("%d blocks were sealed during the return to the turn", blockCount)
+	}
+	if !f.sealer.overdueTime.IsZero() {
+		t.Errorf("the open block ends %v before the turn, expected at the turn", f.sealer.turnTime.Sub(f.sealer.overdueTime))
+	}
+}
+
 func TestResendsOfAllRegionsShareOneBlock(t *testing.T) {
 	const roundTrip = 4 * resendGatherTime
 	f := newFixture(t)

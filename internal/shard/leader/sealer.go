@@ -44,7 +44,7 @@ type sealer struct {
 	turnTime, lastTurnTime time.Time
 	// overdueTime, if not zero, is a time before the turn at which the open block ends.
 	overdueTime time.Time
-	// isBusy is set while the newest sealed block filled at least half of a proof in half of a BlockInterval.
+	// isBusy is set while the newest sealed block filled at least half of a proof.
 	isBusy bool
 
 	// hasBackgroundWork is set while credits wait for the next budget.
@@ -244,10 +244,12 @@ func (s *sealer) handleTimer(at time.Time) {
 	switch {
 	case at.Equal(s.turnTime):
 		s.turnTime, s.lastTurnTime = time.Time{}, at
-		if s.isBusy && !s.shouldDrain && s.builder.IsOpen() {
-			// The open block will soon be full too. Sealing it now would cost one more proof in every interval.
+		deadline := s.openTime.Add(BlockInterval - resendGatherTime)
+		if s.isBusy && !s.shouldDrain && s.builder.IsOpen() && deadline.After(at) {
+			// A full block has ended between two turns. Sealing its successor now would cost one more proof in every interval. Each
+			// deadline is a little less than an interval away, so blocks that are not full return to the turn.
 			s.setTurnTime(at.Add(BlockInterval))
-			s.sealBy(s.openTime.Add(BlockInterval - resendGatherTime))
+			s.sealBy(deadline)
 			return
 		}
 		s.sealBlock()
@@ -275,7 +277,7 @@ func (s *sealer) sealBlock() {
 		OpenTime: s.openTime, SealTime: s.env.Now,
 		weight: s.builder.Weight(), callerWeights: s.callerWeights, configVersion: s.env.View.Config.GetVersion(),
 	}
-	s.isBusy = sealed.weight >= block.MaxWeight/2 && sealed.SealTime.Sub(sealed.OpenTime) <= BlockInterval/2
+	s.isBusy = sealed.weight >= block.MaxWeight/2
 	sealed.closed = s.builder.CloseBlock()
 	s.backlog.appendBlock(sealed)
 }
