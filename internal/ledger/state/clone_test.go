@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -9,19 +8,14 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-func encodeSnapshot(t *testing.T, source *state.State) []byte {
-	var snapshot bytes.Buffer
-	_, err := source.WriteTo(&snapshot)
-	requireNoError(t, err)
-	return snapshot.Bytes()
-}
-
-// A clone starts before every block and takes one step after each, so several overlap. Each finished one replaces a second
-// replica, whose later blocks then depend on the clone's free slots.
+// A clone starts before every block and takes one step after each, so several overlap. Each finished one then applies
+// some blocks, which depend on its lists of free slots.
 func TestCloneInStepsEqualsTheStateAtItsFinish(t *testing.T) {
+	const maxCloneCount = 12
 	chain := newRandomChain(t, 600)
 	for shard := range block.ShardID(ledgertest.ShardCount) {
-		source, successor := ledgertest.NewGenesisState(shard), ledgertest.NewGenesisState(shard)
+		source := ledgertest.NewGenesisState(shard)
+		var clones []*state.State
 		var cloners []*state.Cloner
 		finishCount := 0
 		for _, ordered := range chain.Blocks {
@@ -30,23 +24,23 @@ func TestCloneInStepsEqualsTheStateAtItsFinish(t *testing.T) {
 			}
 			cloners = append(cloners, source.StartClone())
 			cloners[len(cloners)-1].AllocateMemory()
-			requireNoError(t, source.ApplyBody(ordered.Body, nil))
-			requireNoError(t, successor.ApplyBody(ordered.Body, nil))
-			states := []*state.State{successor}
+			for _, replica := range append(clones, source) {
+				requireNoError(t, replica.ApplyBody(ordered.Body, nil))
+			}
 			var running []*state.Cloner
 			for _, cloner := range cloners {
 				if cloner.CopyStep() {
 					running = append(running, cloner)
 				} else {
-					states = append(states, cloner.Finish())
+					clones, finishCount = append(clones, cloner.Finish()), finishCount+1
 				}
 			}
-			for _, clone := range states {
-				if root := clone.ComputeRoot(); root != ordered.Header.NewRoot || !bytes.Equal(encodeSnapshot(t, clone), encodeSnapshot(t, source)) {
+			for _, clone := range clones {
+				if root := clone.ComputeRoot(); root != ordered.Header.NewRoot || !clone.HasEqualMemory(source) {
 					t.Fatalf("after block %d of shard %d, a clone with root %s differs from its source", ordered.Header.Number, shard, root)
 				}
 			}
-			cloners, successor, finishCount = running, states[len(states)-1], finishCount+len(states)-1
+			cloners, clones = running, clones[max(0, len(clones)-maxCloneCount):]
 		}
 		if finishCount < 100 {
 			t.Fatalf("shard %d finished %d clones, expected at least 100", shard, finishCount)

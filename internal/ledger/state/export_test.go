@@ -1,6 +1,11 @@
 package state
 
-import "github.com/pollard-pay/pollard/internal/ledger/block"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
 
 // SetAccount lets a test play an executor that changes an account outside the rules.
 func (b *Builder) SetAccount(index uint64, account Account) {
@@ -46,4 +51,12 @@ func ForgeNewRange(encodedWitness []byte, balance uint64) ([]byte, error) {
 	}
 	ShortWords{balance}.write(proof.proofs[len(proof.proofs)-1].records)
 	return proof.encode(), nil
+}
+
+// HasEqualMemory reports whether the arrays have the same bytes, which includes the free slots of long records.
+func (s *State) HasEqualMemory(other *State) bool {
+	return slices.EqualFunc(s.listArrays(), other.listArrays(), func(a, b *recordArray) bool {
+		return bytes.Equal(a.records, b.records) && a.long.count == b.long.count &&
+			slices.EqualFunc(a.long.slabs, b.long.slabs, func(a, b slab) bool { return a.freeSlot == b.freeSlot && bytes.Equal(a.slots, b.slots) })
+	})
 }
