@@ -43,3 +43,8 @@ The step is at most a 32nd of the remaining numbers, so each restore raises that
 
 Skipping heights would have made them unique, but evidence, the feed and the audit all rely on consecutive ones. A read can instead state the generation in which
 it learned a height, and fails only if that height is above the fork. Page tokens do so by themselves. Feed cursors already had a chain hash.
+
+## A test that drew without its seed
+
+`TestGenerationsLastForManyRestoresAndDifferAfterAForgottenOne` failed once in CI, with two equal generations among seven. It seeded `crypto/rand`, but the draw used `math/rand/v2`, which no test can seed. Seven draws from 2,048 values
+collide in 1% of the runs. The draw now uses `crypto/rand`, like the attempt's ID, so both tests that seed it are deterministic. Their assertions are unchanged.

@@ -3,9 +3,9 @@ package restore
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 
@@ -102,7 +102,9 @@ func (r *restorer) checkSeal(newest block.Generation) error {
 func chooseGeneration(requested, used block.Generation, shardCount int) (block.Generation, error) {
 	switch limit := block.GetMaxGeneration(shardCount); {
 	case requested == 0 || used >= limit:
-		return block.DrawGeneration(used, shardCount, mathrand.Uint64())
+		var random [8]byte
+		rand.Read(random[:])
+		return block.DrawGeneration(used, shardCount, binary.LittleEndian.Uint64(random[:]))
 	case requested > limit:
 		return 0, fmt.Errorf("--generation %d is above the limit of %d", requested, limit)
 	case requested <= used:
