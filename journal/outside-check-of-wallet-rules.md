@@ -38,11 +38,22 @@ The day's statement does show them, and an exact rule would need the leader to k
 - A rejected linked group can write three accounts for each unit of weight, while `maxAccountsPerWeight` is 2: a payer, a payee and an overflow account. The set
   of visited accounts has more than four slots for each unit, so it cannot fill.
 
-## Open: a daily sum above the model's
+## A daily sum above the model's
 
 Ten scenarios then ran on f5b52073, and nine had no violation. In the one with an import, changes of the UTC offset, faults, a seal and a restore, four accounts showed a `dailyDebits` above the model's, by a constant 3, 8, 68
-and 207, from height 644 to the end. No balance and no outcome differed. For the two accounts that we looked at, the model's sum had just begun a new day. Our guess is that the ledger and the model count different debits as late
-after a change of the offset. We do not know which of them is wrong. If it is the ledger, such an account can spend less than its limit on that day, and not more. There is no test yet.
+and 207, from height 644 to the end. No balance and no outcome differed.
+
+Each difference was the account's debits in flight at one midnight. The accounts had a sum under the offset -10:33. A profile then removed the limit, and the offset became -12:00. Those debits ran before midnight of -10:33 and were ordered after it.
+When the limit returned, the leader looked for late debits under the present offset and under that of the ended sum, as it must so that a change of the offset does not drop one. The model looked only under the offset of the debit's execution, since the manual
+did not say which offset decides. With that rule in the model, the 880 violations of the record became 0.
+
+So this is the deviation above, with one more way to reach it, and the manual now has it. `TestDebitWithoutALimitIsLateUnderTheOffsetOfTheEndedSum` fixes the rule and its bound.
+
+| Option | Result |
+| --- | --- |
+| Look only under the present offset | A change of the offset just after midnight would let an account spend its late debits again |
+| Mark each debit that no limit counted, in the body | Exact, for a new resolved field and a branch for every account that has a sum. It would allow a day's statement to exceed the limit, which the rule exists to prevent |
+| **Keep the rule and state it** | Chosen. The account spends less by at most its debits in flight at that midnight, and only if its limit is removed and returns within a day |
 
 ## Open: three seeds report a drop under a tolerated fault
 

@@ -281,3 +281,21 @@ func TestDebitIsLateUnderANewOffsetThatEndsThePeriodEarlier(t *testing.T) {
 		})
 	}
 }
+
+// A debit runs without a limit and after a change of the offset. It is late only under the offset with which the earlier sum of 5 ends.
+func TestDebitWithoutALimitIsLateUnderTheOffsetOfTheEndedSum(t *testing.T) {
+	for amount, expectedRemainder := range map[uint64]uint64{3: 97, 70: 95} {
+		f := newMonthEndFixture(t, 0, block.DailyDebitLimit)
+		rules, err := chain.GetLimitRules(f.env.View.Config).WithProfile(block.Profile{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.orderRules(rules)
+		f.orderOffset(8 * 60)
+		f.orderLateDebit(amount)
+		f.orderProfile(block.DailyDebitLimit, 100)
+		f.advance(2 * BlockInterval)
+		f.orderBacklog()
+		f.requireRemainderAfterReads(expectedRemainder)
+	}
+}
