@@ -58,9 +58,11 @@ type Receipt struct {
 	// Height is the block's global height, once it is ordered.
 	Height uint64
 	// AsOfHeight is a height at which a read shows the cause of a rejection; 0 is the genesis. HasAsOfHeight is set for
-	// StatusRejected, except for some rejections from before cluster version 5.
-	AsOfHeight    uint64
-	HasAsOfHeight bool
+	// StatusRejected, except for some rejections from before cluster version 5, and for a final transfer with UpTo that paid less than its amount.
+	AsOfHeight uint64
+	// Amount is what a transfer with UpTo has paid. HasAmount is set if such a transfer has StatusAccepted or StatusFinal.
+	Amount                   uint64
+	HasAsOfHeight, HasAmount bool
 	// RetryAfter is positive exactly for a temporary refusal.
 	RetryAfter time.Duration
 	// Account is the new account of a final creation, or the account that a refusal or a rejection is about.
@@ -99,6 +101,9 @@ func (r Receipt) String() string {
 	if r.From != 0 {
 		text += fmt.Sprintf(" from=%d", r.From)
 	}
+	if r.HasAmount {
+		text += fmt.Sprintf(" amount=%d", r.Amount)
+	}
 	if r.Account != 0 {
 		text += fmt.Sprintf(" account=%d", r.Account)
 	}
@@ -135,6 +140,9 @@ func (r Receipt) ToProto() *pollardv1.Receipt {
 	if r.HasAsOfHeight {
 		message.AsOfHeight = &r.AsOfHeight
 	}
+	if r.HasAmount {
+		message.Amount = &r.Amount
+	}
 	if r.HoldEnding != 0 {
 		message.HoldEnding = &r.HoldEnding
 	}
@@ -152,6 +160,7 @@ func (r *Receipt) setOutcome(message *pollardv1.Receipt) {
 	r.Status, r.Shard, r.Reason, r.Message = message.Status, message.Shard, message.Reason, message.Message
 	r.Epoch, r.Number, r.Height = message.Epoch, message.Number, message.Height
 	r.AsOfHeight, r.HasAsOfHeight = message.GetAsOfHeight(), message.AsOfHeight != nil
+	r.Amount, r.HasAmount = message.GetAmount(), message.Amount != nil
 	r.RetryAfter = time.Duration(message.RetryAfterMs) * time.Millisecond
 	r.Account, r.HoldEnding, r.HoldEndingUnknown = message.GetAccount(), message.GetHoldEnding(), message.GetHoldEndingUnknown()
 }

@@ -28,6 +28,7 @@ const (
 	KindVoid       = pollardv1.Kind_KIND_VOID
 	KindExpireHold = pollardv1.Kind_KIND_EXPIRE_HOLD
 	KindRefund     = pollardv1.Kind_KIND_REFUND
+	KindAdjustHold = pollardv1.Kind_KIND_ADJUST_HOLD
 
 	KindOverflow        = pollardv1.Kind_KIND_OVERFLOW
 	KindReleaseOverflow = pollardv1.Kind_KIND_RELEASE_OVERFLOW
@@ -54,7 +55,7 @@ type Transfer struct {
 	// ExpiresAt, if set, is the ledger time from which the transfer is rejected and a hold is released.
 	ExpiresAt time.Time
 	Credits   []Credit
-	// HoldID names the hold of a capture or void, and PaymentID the payment of a refund, a release or a return.
+	// HoldID names the hold of a capture, a void or an adjustment, and PaymentID the payment of a refund, a release or a return.
 	HoldID, PaymentID uuid.UUID
 	// Counterparty is the payer of a released payment, or the payee of a returned one. It is needed only if PaymentID and To
 	// match several diversions.
@@ -64,10 +65,15 @@ type Transfer struct {
 	// Linked makes this transfer and the next one of its batch succeed together or both be rejected. A group has up to 64
 	// transfers. One whose payer is on another shard than the first payer must be a transfer or a split.
 	Linked bool
-	// Force debits past a freeze, a closure, the limits and a zero balance. It needs the account_control scope.
+	// Force debits past a freeze, a closure, the limits and a zero balance. A capture only passes a freeze. It needs
+	// the account_control scope.
 	Force bool
 	// WholeHold makes a capture pay all of its hold. A capture without it, an Amount or Credits is refused.
 	WholeHold bool
+	// KeepOpen makes a capture with an Amount or Credits leave the rest of its hold reserved.
+	KeepOpen bool
+	// UpTo makes a plain payment pay what is available, at most Amount. Receipt.Amount has the result, which may be 0.
+	UpTo bool
 }
 
 // Credit is one payee's part of a split or a capture.
@@ -108,6 +114,19 @@ func NewCapture(hold Key, amount uint64) Transfer {
 // releases the rest. Without credits it is refused, and the hold stays open.
 func NewSplitCapture(hold Key, credits ...Credit) Transfer {
 	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, Credits: credits}
+}
+
+// NewHoldAdjustment returns a transfer after which a hold reserves amount, beside what was captured. For amount 0 that is a void.
+func NewHoldAdjustment(hold Key, amount uint64) Transfer {
+	if amount == 0 {
+		return NewVoid(hold)
+	}
+	return Transfer{ID: NewID(), Kind: KindAdjustHold, From: hold.From, HoldID: hold.ID, Amount: amount}
+}
+
+// NewSweep returns a transfer that pays all that is available in the account from. Receipt.Amount has the result, which may be 0.
+func NewSweep(from, to uint64) Transfer {
+	return Transfer{ID: NewID(), From: from, To: to, Amount: block.MaxAmount, UpTo: true}
 }
 
 // NewVoid returns a transfer that releases a hold.
@@ -235,12 +254,10 @@ func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 	message.Reference, message.Kind, message.Code, message.ExternalId = t.Reference, t.Kind, uint32(t.Code), t.ExternalID
 	message.HoldId, message.PaymentId = formatOptionalID(t.HoldID), formatOptionalID(t.PaymentID)
 	message.Refunder, message.Linked, message.Force = t.Refunder, t.Linked, t.Force
-	message.ExpiresAt, message.Credits, message.WholeHold, message.Counterparty = nil, nil, nil, nil
+	message.WholeHold, message.KeepOpen, message.UpTo = encodeFlag(t.WholeHold), encodeFlag(t.KeepOpen), encodeFlag(t.UpTo)
+	message.ExpiresAt, message.Credits, message.Counterparty = nil, nil, nil
 	if t.Counterparty != 0 {
 		message.Counterparty = new(t.Counterparty)
-	}
-	if t.WholeHold {
-		message.WholeHold = new(true)
 	}
 	if !t.ExpiresAt.IsZero() {
 		message.ExpiresAt = timestamppb.New(t.ExpiresAt)
@@ -265,6 +282,7 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 		HoldID: parseID("holdId", message.HoldId, true), PaymentID: parseID("paymentId", message.PaymentId, true),
 		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force, WholeHold: message.GetWholeHold(),
 		Code: uint16(message.Code), ExternalID: message.ExternalId, Counterparty: message.GetCounterparty(),
+		KeepOpen: message.GetKeepOpen(), UpTo: message.GetUpTo(),
 	}
 	if message.Code > math.MaxUint16 {
 		err = fmt.Errorf("code %d is above the limit of %d", message.Code, math.MaxUint16)
@@ -279,6 +297,14 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 		t.Credits = append(t.Credits, Credit{To: credit.To, Amount: credit.Amount})
 	}
 	return t, err
+}
+
+// encodeFlag leaves out an optional field that is false.
+func encodeFlag(isSet bool) *bool {
+	if isSet {
+		return new(true)
+	}
+	return nil
 }
 
 func formatOptionalID(id uuid.UUID) string {

@@ -70,8 +70,7 @@ func (e *lineEncoder) addEventObject(event *pollardv1.TransferEvent, orderedAt, 
 	e.addTargets(transfer)
 	e.addNonzeroNumber("account", event.GetAccount())
 	e.addNonzeroNumber("refunder", transfer.GetRefunder())
-	e.addFlag("linked", transfer.GetLinked())
-	e.addFlag("force", transfer.GetForce())
+	e.addTransferFlags(transfer)
 	e.addNonzeroNumber("counterparty", transfer.GetCounterparty())
 	e.addNonzeroNumber("escrow_account", event.GetEscrowAccount())
 	if event.GetLimits() != nil {
@@ -115,13 +114,19 @@ func (e *lineEncoder) addOperationText(event *pollardv1.TransferEvent, limits pr
 	if limits.IsValid() {
 		e.addChangedLimits(limits)
 	}
-	e.addFlag("linked", transfer.GetLinked())
-	e.addFlag("force", transfer.GetForce())
+	e.addTransferFlags(transfer)
 	e.addNonemptyString("reason", event.GetReason())
 	e.addTargets(transfer)
 	e.addNonemptyString("reference", transfer.GetReference())
 	e.addNonemptyString("external_id", transfer.GetExternalId())
 	e.addNonemptyString("caller", event.GetCaller())
+}
+
+func (e *lineEncoder) addTransferFlags(transfer *pollardv1.Transfer) {
+	e.addFlag("linked", transfer.GetLinked())
+	e.addFlag("force", transfer.GetForce())
+	e.addFlag("keep_open", transfer.GetKeepOpen())
+	e.addFlag("up_to", transfer.GetUpTo())
 }
 
 func (e *lineEncoder) addTargets(transfer *pollardv1.Transfer) {

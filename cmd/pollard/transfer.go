@@ -18,6 +18,7 @@ func init() {
 		"Pay from one account to another", payer)
 	command.addPayeeAndAmount(payee, amount)
 	command.addForce()
+	command.Flags().BoolVar(&command.transfer.UpTo, "up-to", false, "pay what is available, at most the amount")
 	requireFlagsOrArguments(command.Command, "from", "to", "amount")
 
 	command = newTransferCommand(client.KindSplit, "split --from ACCOUNT --credit ACCOUNT=AMOUNT...",
@@ -30,12 +31,20 @@ func init() {
 	command.addPayeeAndAmount(payee, amount)
 	requireFlagsOrArguments(command.Command, "from", "to", "amount")
 
-	command = newTransferCommand(client.KindCapture, "capture --from ACCOUNT --hold ID", "Pay all or part of a hold and release the rest", payer)
+	command = newTransferCommand(client.KindCapture, "capture --from ACCOUNT --hold ID", "Pay all or part of a hold, and release or keep the rest", payer)
 	command.Flags().Var((*uuidValue)(&command.transfer.HoldID), "hold", "the hold's ID")
 	command.Flags().Var((*decimalValue)(&command.transfer.Amount), "amount", amount+" (default: the whole hold)")
 	refuseZeroFlags(command.Command, "amount")
 	command.addCredits()
+	command.Flags().BoolVar(&command.transfer.KeepOpen, "keep-open", false, "leave the rest of the hold reserved; needs --amount or --credit")
+	command.Flags().BoolVar(&command.transfer.Force, "force", false, "capture although the payer is frozen")
 	requireFlagsOrArguments(command.Command, "from", "hold")
+
+	command = newTransferCommand(client.KindAdjustHold, "adjust-hold --from ACCOUNT --hold ID --amount AMOUNT", "Raise or lower a hold", payer)
+	command.Flags().Var((*uuidValue)(&command.transfer.HoldID), "hold", "the hold's ID")
+	command.Flags().Var((*decimalValue)(&command.transfer.Amount), "amount", "what the hold reserves from now on, in minor units")
+	refuseZeroFlags(command.Command, "amount")
+	requireFlagsOrArguments(command.Command, "from", "hold", "amount")
 
 	command = newTransferCommand(client.KindVoid, "void --from ACCOUNT --hold ID", "Release a hold", payer)
 	command.Flags().Var((*uuidValue)(&command.transfer.HoldID), "hold", "the hold's ID")
@@ -83,7 +92,7 @@ func newTransferCommand(kind client.Kind, use, short, fromUsage string) *transfe
 	c.Flags().Var(newIntegerValue(&c.transfer.Code), "code", "your type of the transfer, up to 65535")
 	c.Flags().StringVar(&c.transfer.ExternalID, "external-id", "", "your key, such as an order's, which captures and refunds inherit")
 	c.Flags().StringVar(&c.wait, "wait", "final", "the receipt to wait for: final or accepted")
-	if kind != client.KindVoid {
+	if kind != client.KindVoid && kind != client.KindAdjustHold {
 		c.Flags().Var((*futureTimeValue)(&c.transfer.ExpiresAt), "expires-at",
 			"RFC 3339 time, or duration from now, at which the operation expires")
 	}

@@ -216,6 +216,10 @@ func (s *Shard) changeHold(operation *Operation) Result {
 		return ExceedsHold
 	}
 	hold.Amount -= operation.Amount
+	// What was captured stays counted, also if the hold later grows while no limit applies.
+	for index := range hold.Counted {
+		hold.Counted[index].Amount = min(hold.Counted[index].Amount, hold.Amount)
+	}
 	s.addAmounts(operation.From, -operation.Amount, -operation.Amount)
 	s.addEntry(EntryUncountedDebit, operation.Key, operation.From, operation.Amount)
 	s.payLegs(&Operation{Key: operation.Key, Legs: [2]Leg{{hold.To, operation.Amount}}})

@@ -1,6 +1,5 @@
 // Package wallet is an executable model of the wallet rules: assets, limit profiles, holds, overflow accounts and linked
-// groups across shards. It shares no code with the ledger. Tests of internal/ledger/state compare the two, except for
-// the changes of an open hold, which the ledger does not have yet.
+// groups across shards. It shares no code with the ledger. Tests of internal/ledger/state compare the two.
 //
 // A Shard has the rules. A World runs several shards under a chain, with unordered blocks, a clock and a restore. An observer
 // checks each ordered block from its statement entries alone. Explore visits every interleaving of a Scenario, and Simulate one.

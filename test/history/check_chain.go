@@ -116,6 +116,8 @@ func (c *checker) replayEvents() {
 			err = c.model.applyEvent(event, cause, block, knownHeight)
 			if event.Status == api.Status_STATUS_REJECTED {
 				err = cmp.Or(err, c.checkAsOfHeight(event, cause, knownHeight))
+			} else if cause.request.GetUpTo() {
+				err = cmp.Or(err, c.checkSweep(event, cause.request, knownHeight))
 			}
 		}
 		if err != nil {
@@ -150,28 +152,23 @@ func (c *checker) findCause(event *api.TransferEvent) *submission {
 	return candidates[0]
 }
 
-// isHoldOpenAt requires that the model has run the events before event.
-func (c *checker) isHoldOpenAt(key operationKey, event *api.TransferEvent) bool {
-	hold, ending := c.outcomes[key], c.model.holdEndings[key]
-	return hold.GetStatus() == api.Status_STATUS_FINAL && hold.Transfer.Kind == api.Kind_KIND_HOLD && compareEvents(hold, event) < 0 &&
-		(ending == nil || compareEvents(event, ending) < 0)
-}
-
-// matchesEvent compares the fields of a request with an event's. The ledger takes some from a hold: model.endHold checks
+// matchesEvent compares the fields of a request with an event's. The ledger takes some from a hold: model.changeHold checks
 // the payee and the amount of a final event.
 func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) bool {
+	if request.GetUpTo() {
+		request = c.model.resolveDebit(request, event)
+	}
 	if request.HoldId != "" {
 		request = proto.CloneOf(request)
 		request.WholeHold = nil
-		holdKey := operationKey{request.From, request.HoldId}
-		hold := c.outcomes[holdKey].GetTransfer()
+		hold, reserved := c.outcomes[getHoldKey(request)].GetTransfer(), c.model.holds[getHoldKey(request)].getReservedBefore(event)
 		switch {
 		case event.Status == api.Status_STATUS_FINAL:
 			request.To, request.Amount = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount)
-		case !c.isHoldOpenAt(holdKey, event):
+		case reserved == 0:
 			hold = nil // The rejection records nothing of its hold.
 		case len(request.Credits) == 0:
-			request.To, request.Amount = hold.To, cmp.Or(request.Amount, hold.Amount)
+			request.To, request.Amount = hold.To, cmp.Or(request.Amount, reserved)
 		}
 		if request.Kind == api.Kind_KIND_CAPTURE {
 			request.Reference = cmp.Or(request.Reference, hold.GetReference())

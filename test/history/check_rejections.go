@@ -52,13 +52,36 @@ func (c *checker) checkAsOfHeight(event *api.TransferEvent, cause *submission, k
 	return nil
 }
 
+// checkSweep requires that each final receipt of a transfer with upTo has the event's amount. If that is less than requested, a read
+// at its asOfHeight must show no more available.
+func (c *checker) checkSweep(event *api.TransferEvent, request *api.Transfer, knownHeight uint64) error {
+	paid := event.Transfer.Amount
+	for _, receipt := range c.receipts[getKey(request)] {
+		if receipt.Status != api.Status_STATUS_FINAL {
+			continue
+		}
+		height := receipt.GetAsOfHeight()
+		switch payer := c.model.getVersion(request.From, height); {
+		case receipt.Amount == nil || receipt.GetAmount() != paid || (receipt.AsOfHeight != nil) != (paid < request.Amount):
+			return fmt.Errorf("receipt {%v} lacks the amount, or an asOfHeight exactly if that is below %d", receipt, request.Amount)
+		case receipt.AsOfHeight == nil:
+		case height < knownHeight || height >= event.Height || c.model.limitBalance(request.From, payer.balance)-payer.held > int64(paid):
+			return fmt.Errorf("asOfHeight is %d, expected one from the known height %d on with no more available; the payer then is %+v", height, knownHeight, payer)
+		default:
+			c.incrementCount("chain", "shortfalls")
+		}
+	}
+	return nil
+}
+
 // checkCauseAt requires that a read at height shows why the request of cause is rejected for one of crossShardReasons.
 func (m *model) checkCauseAt(reason string, cause *submission, height uint64) error {
 	request := cause.request
 	payer, isShown := m.getVersion(request.From, height), false
 	switch reason {
 	case "insufficient_funds":
-		isShown = int64(request.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held+cause.sumEarlierMembers(m.shardCount)
+		needed := int64(request.Amount) - int64(m.holds[getHoldKey(request)].getReservedAt(height))
+		isShown = needed > 0 && needed > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held+cause.sumEarlierMembers(m.shardCount)
 	case "account_not_empty":
 		isShown = payer.balance != 0 || payer.held != 0
 	case "payment_not_found":

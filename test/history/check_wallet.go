@@ -74,17 +74,18 @@ func (c *checker) checkReferences() {
 	}
 }
 
-// checkHoldLists requires that each listed hold was placed as listed, and was not known to have ended.
+// checkHoldLists requires that each listed hold was placed as listed, and has had its amount since the call began.
 func (c *checker) checkHoldLists() {
 	for call, response := range selectResponses[*api.ListHoldsResponse](c.record) {
 		for _, hold := range response.Holds {
 			key := operationKey{call.Request.Message.(*api.ListHoldsRequest).Account, hold.Id}
 			placed, ending := c.outcomes[key], c.model.holdEndings[key]
 			expected := &api.Transfer{
-				Kind: api.Kind_KIND_HOLD, Id: hold.Id, From: key.from, To: hold.To, Amount: hold.Amount, ExpiresAt: hold.ExpiresAt, Reference: hold.Reference,
+				Kind: api.Kind_KIND_HOLD, Id: hold.Id, From: key.from, To: hold.To, Amount: placed.GetTransfer().GetAmount(), ExpiresAt: hold.ExpiresAt, Reference: hold.Reference,
 				Code: hold.Code, ExternalId: hold.ExternalId,
 			}
-			if placed.GetStatus() != api.Status_STATUS_FINAL || !proto.Equal(placed.Transfer, expected) || ending != nil && ending.Height <= c.getKnownHeight(call.Start) {
+			if placed.GetStatus() != api.Status_STATUS_FINAL || !proto.Equal(placed.Transfer, expected) || hold.Amount == 0 ||
+				!c.model.holds[key].hasReservedSince(c.getKnownHeight(call.Start), hold.Amount) {
 				c.reportViolation(RuleBalance, "%v: hold {%v} is listed, but the chain has {%v} and the ending {%v}", call, hold, placed, ending)
 			}
 		}

@@ -32,7 +32,7 @@ type accountVersion struct {
 
 // addDailyDebit counts request against the daily limit of v, if it has to.
 func (m *model) addDailyDebit(v *accountVersion, request *api.Transfer, event *api.TransferEvent, executedAt time.Time) {
-	if !v.hasDailyLimit || !needsFunds(request) {
+	if !v.hasDailyLimit || !needsFunds(request) || request.Amount == 0 {
 		return
 	}
 	day, orderingDay := executedAt.UTC().Format(time.DateOnly), event.Time.AsTime().Format(time.DateOnly)
@@ -102,11 +102,9 @@ type model struct {
 	getAsset    func(account uint64) string
 	versions    map[uint64][]accountVersion
 	entries     map[uint64][]*api.Entry
-	openHolds   map[operationKey]*api.Transfer
+	holds       map[operationKey]*modelHold
 	holdEndings map[operationKey]*api.TransferEvent
-	// holdRestarts has the restartCount of the payer of each hold whose unused part is released.
-	holdRestarts map[operationKey]int
-	refundable   map[paymentKey]int64
+	refundable  map[paymentKey]int64
 	// diverted has what remains diverted of each payment to cappedAccount.
 	diverted      map[paymentKey]int64
 	cappedAccount uint64
@@ -120,8 +118,8 @@ type model struct {
 func newModel(record *Record) *model {
 	m := &model{
 		shardCount: record.ShardCount, getAsset: record.getAsset, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
-		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
-		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{}, holdRestarts: map[operationKey]int{},
+		holds: map[operationKey]*modelHold{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
+		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{},
 		diverted: map[paymentKey]int64{}, cappedAccount: record.CappedAccount, escrows: map[operationKey]*escrow{},
 	}
 	for _, account := range record.Accounts {
@@ -198,20 +196,22 @@ func (m *model) listRejections(request *api.Transfer, payer accountVersion, even
 			reasons = append(reasons, reason)
 		}
 	}
-	isDebit := needsFunds(request)
-	m.addDailyDebit(&payer, request, event, executedAt)
+	debit := m.resolveDebit(request, event)
+	isDebit := needsFunds(debit)
+	m.addDailyDebit(&payer, debit, event, executedAt)
 	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
 	addReason("unknown_account", request.To == unknownPayee)
 	addReason("asset_mismatch", request.To != 0 && m.getAsset(request.To) != m.getAsset(request.From))
 	addReason("expired", isExpired(request, executedAt))
-	addReason("account_frozen", payer.freezeCauses != 0 && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
+	addReason("account_frozen", payer.freezeCauses != 0 && (isDebit || request.Kind == api.Kind_KIND_CAPTURE && !request.Force))
 	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_SET_CODE || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
-	addReason("insufficient_funds", isDebit && int64(request.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held)
-	addReason("exceeds_debit_limit", isDebit && payer.hasDailyLimit && payer.dailyDebits > payer.dailyLimit)
+	addReason("insufficient_funds", isDebit && !request.GetUpTo() && int64(debit.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held)
+	addReason("exceeds_debit_limit", isDebit && debit.Amount > 0 && payer.hasDailyLimit && payer.dailyDebits > payer.dailyLimit)
 	if request.HoldId != "" {
-		hold := m.openHolds[operationKey{request.From, request.HoldId}]
-		addReason("hold_not_open", hold == nil || isExpired(hold, executedAt))
-		addReason("exceeds_hold", hold != nil && request.Amount > hold.Amount)
+		hold := m.holds[getHoldKey(request)]
+		reserved := hold.getReservedBefore(event)
+		addReason("hold_not_open", reserved == 0 || isExpired(hold.request, executedAt))
+		addReason("exceeds_hold", reserved != 0 && request.Kind == api.Kind_KIND_CAPTURE && request.Amount > reserved)
 	}
 	addReason("exceeds_payment", resolvesDiversion(request) && int64(request.Amount) > m.diverted[getDivertedPayment(request)])
 	if request.Kind == api.Kind_KIND_REFUND {
@@ -239,7 +239,8 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 	if reasons := m.listRejections(request, payer, event, executedAt); len(reasons) > 0 {
 		err = fmt.Errorf("expected a rejection with one of %v; the payer is %+v", reasons, payer)
 	}
-	m.addDailyDebit(m.addVersion(request.From, event.Height), request, event, executedAt)
+	debit := m.resolveDebit(request, event)
+	m.addDailyDebit(m.addVersion(request.From, event.Height), debit, event, executedAt)
 	switch request.Kind {
 	case api.Kind_KIND_FREEZE, api.Kind_KIND_UNFREEZE, api.Kind_KIND_SET_CODE:
 		if event.GetCause() != cause.freezeCause || event.GetAccountCode() != cause.accountCode {
@@ -257,19 +258,17 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 		}
 		m.addVersion(request.From, event.Height).isClosed = true
 	case api.Kind_KIND_HOLD:
-		m.openHolds[getKey(request)] = request
-		version := m.addVersion(request.From, event.Height)
-		version.held += int64(request.Amount)
-		if version.hasDailyLimit && executed.Format >= firstAsOfVersion {
-			m.holdRestarts[getKey(request)] = version.restartCount
-		}
-	case api.Kind_KIND_VOID:
-		return cmp.Or(err, m.endHold(event, 0))
-	case api.Kind_KIND_CAPTURE:
-		m.moveMoney(event)
-		return cmp.Or(err, m.endHold(event, request.Amount))
+		m.holds[getKey(request)] = &modelHold{request: request}
+		m.increaseHold(m.holds[getKey(request)], event, request.Amount, executed.Format >= firstAsOfVersion)
+	case api.Kind_KIND_VOID, api.Kind_KIND_CAPTURE, api.Kind_KIND_ADJUST_HOLD:
+		return cmp.Or(err, m.changeHold(event, request.Amount))
 	default:
-		m.moveMoney(event)
+		if available := max(m.limitBalance(request.From, payer.balance)-payer.held, 0); request.GetUpTo() && int64(debit.Amount) > available {
+			err = cmp.Or(err, fmt.Errorf("only %d is available", available))
+		}
+		if event.Transfer.Amount > 0 {
+			m.moveMoney(event)
+		}
 	}
 	return err
 }
@@ -304,36 +303,6 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 	}
 	if !slices.Contains(reasons, event.Reason) {
 		return fmt.Errorf("the valid rejections are %v; with the credits up to height %d the payer is %+v", reasons, knownHeight, payer)
-	}
-	return nil
-}
-
-func (m *model) expireHold(event *api.TransferEvent, executedAt time.Time) (err error) {
-	if hold := m.openHolds[operationKey{event.Transfer.From, event.Transfer.HoldId}]; hold != nil && !isExpired(hold, executedAt) {
-		err = fmt.Errorf("hold {%v} has not expired at %v", hold, executedAt)
-	}
-	return cmp.Or(err, m.endHold(event, 0))
-}
-
-// endHold releases a hold. requestedAmount is 0 for the whole hold.
-func (m *model) endHold(event *api.TransferEvent, requestedAmount uint64) error {
-	key := operationKey{event.Transfer.From, event.Transfer.HoldId}
-	hold := m.openHolds[key]
-	if hold == nil {
-		return fmt.Errorf("the hold is not open; its ending is {%v}", m.holdEndings[key])
-	}
-	delete(m.openHolds, key)
-	m.holdEndings[key] = event
-	version := m.addVersion(hold.From, event.Height)
-	version.held -= int64(hold.Amount)
-	if restartCount, isCounted := m.holdRestarts[key]; isCounted && restartCount == version.restartCount {
-		version.dailyDebits -= hold.Amount
-		if event.Transfer.Kind == api.Kind_KIND_CAPTURE {
-			version.dailyDebits += event.Transfer.Amount
-		}
-	}
-	if len(event.Transfer.Credits) == 0 && event.Transfer.To != hold.To || event.Transfer.Amount != cmp.Or(requestedAmount, hold.Amount) {
-		return fmt.Errorf("the payee or the amount does not follow from hold {%v}", hold)
 	}
 	return nil
 }

@@ -120,6 +120,9 @@ func (w *Workload) drawTransfer() *api.Transfer {
 		} else if transfer.Amount == 0 {
 			transfer.WholeHold = new(true)
 		}
+		if w.record.OpeningVersion >= firstAsOfVersion && transfer.Amount > 0 && rand.IntN(2) == 0 {
+			transfer.KeepOpen, transfer.Force = new(true), rand.IntN(3) == 0
+		}
 	case percentile < 25 && hold != nil:
 		transfer = &api.Transfer{Kind: api.Kind_KIND_VOID, From: hold.From, HoldId: hold.Id}
 	case percentile < 35 && payment != nil:
@@ -137,6 +140,10 @@ func (w *Workload) drawTransfer() *api.Transfer {
 		transfer.To = unknownPayee
 	case percentile < 47 && len(w.record.AssetAccounts) > 0:
 		transfer = w.drawAssetTransfer()
+	case percentile < 51 && hold != nil && w.record.OpeningVersion >= firstAsOfVersion:
+		transfer = &api.Transfer{Kind: api.Kind_KIND_ADJUST_HOLD, From: hold.From, HoldId: hold.Id, Amount: 1 + rand.N(2*hold.Amount)}
+	case percentile < 53 && w.record.OpeningVersion >= firstAsOfVersion:
+		transfer.Amount, transfer.UpTo = 3*transfer.Amount, new(true)
 	}
 	transfer.Id, transfer.Reference = newID(), drawElement([]string{"", "order"})
 	if w.record.OpeningVersion >= firstAsOfVersion {

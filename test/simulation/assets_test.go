@@ -38,6 +38,15 @@ func (g *generator) addTransferFields(operation *block.Operation) {
 	if operation.Kind == block.KindTransfer && operation.From.Asset(g.shardCount) == secondAsset && g.DrawBool(0.5) {
 		details.Force = true
 	}
+	switch operation.Kind {
+	case block.KindTransfer:
+		if details.UpTo = g.DrawBool(0.12); details.UpTo {
+			operation.Amount = drawElement(g.Scheduler, operation.Amount, initialBalance, 2*initialBalance)
+		}
+	case block.KindCapture:
+		details.KeepOpen, details.Force = operation.Amount > 0 && g.DrawBool(0.5), g.DrawBool(0.2)
+	default:
+	}
 	if operation.Details != nil || details.Force || details.HasFields() {
 		operation.Details = &details
 	}

@@ -21,7 +21,7 @@ func (g *generator) drawGroup() []*block.Operation {
 		// A draw that is not used becomes a target that never existed.
 		member := g.drawNewOperation()
 		extended := append(group, *member)
-		if member.Kind <= block.KindRefund && block.ValidateGroup(extended, g.shardCount) == nil && (maySpanShards || !block.HasRemoteMember(extended, g.shardCount)) {
+		if (member.Kind <= block.KindRefund || member.Kind == block.KindAdjustHold) && block.ValidateGroup(extended, g.shardCount) == nil && (maySpanShards || !block.HasRemoteMember(extended, g.shardCount)) {
 			members, group = append(members, member), extended
 		}
 	}

@@ -70,7 +70,7 @@ func (m *model) receiveCredit(credit block.Credit) {
 	case block.KindEscrow:
 		m.escrows[credit.Key()].isConsumed = true
 	case block.KindReturnEscrow:
-		m.releaseDebit(m.escrows[block.Key{From: credit.To, ID: credit.ID}], nil)
+		m.releaseDebit(m.escrows[block.Key{From: credit.To, ID: credit.ID}], credit.Amount, 0)
 	default:
 	}
 	excess := m.keepCredit(credit)

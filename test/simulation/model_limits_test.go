@@ -103,30 +103,44 @@ func (m *model) countAmount(id block.AccountID, kinds []block.LimitKind, now blo
 	return counted
 }
 
+// countedParts has what a hold or an escrow has in each debit counter, while that has the debitHistory.restarts.
+type countedParts [block.DebitLimitKindCount]struct {
+	restarts int
+	amount   uint64
+}
+
 func (m *model) countDebit(entry *block.Entry, operation *block.Operation) {
-	if !slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind) || operation.GetDetails().Force ||
-		operation.GetStage() == block.StagePayout {
+	amount, debitKinds := m.computeDebit(operation), []block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund, block.KindAdjustHold}
+	if !slices.Contains(debitKinds, operation.Kind) || operation.GetDetails().Force || operation.GetStage() == block.StagePayout || amount == 0 {
 		return
 	}
-	counted := m.countAmount(operation.From, debitLimits, entry.Header.Timestamp, operation.Amount)
-	if entry.Header.Format >= block.Format5 {
-		m.getFirstRecord(operation.Key()).counted = counted
+	owner := m.getFirstRecord(operation.Key())
+	if operation.Kind == block.KindAdjustHold {
+		owner = m.records[operation.Details.Target]
+	}
+	for kind, restarts := range m.countAmount(operation.From, debitLimits, entry.Header.Timestamp, amount) {
+		part := &owner.counted[kind]
+		if part.restarts != restarts {
+			part.restarts, part.amount = restarts, 0
+		}
+		if entry.Header.Format >= block.Format5 {
+			part.amount += amount
+		}
 	}
 	history := m.debitHistories[operation.From]
-	history.debits = append(slices.Clip(history.debits), countedDebit{entry.Header.Timestamp, entry.Timestamp, operation.Amount})
+	history.debits = append(slices.Clip(history.debits), countedDebit{entry.Header.Timestamp, entry.Timestamp, amount})
 	m.debitHistories[operation.From] = history
 }
 
-// releaseDebit takes what the ended hold has not paid to legs off the counters that still have it.
-func (m *model) releaseDebit(hold *record, legs []block.Leg) {
-	payer, unused := hold.operation.From, hold.operation.Amount
-	for _, leg := range legs {
-		unused -= leg.Amount
-	}
-	for kind, restarts := range hold.counted {
-		if restarts == m.debitHistories[payer].restarts[kind] {
-			m.updateAccount(payer, func(account *modelAccount) { account.counters[kind].Sum -= unused })
+// releaseDebit lowers a hold or an escrow from uncaptured to remainder, also in the counters that still have it.
+func (m *model) releaseDebit(hold *record, uncaptured, remainder uint64) {
+	payer := hold.operation.From
+	for kind, part := range hold.counted {
+		released := min(part.amount, uncaptured-remainder)
+		if part.restarts == m.debitHistories[payer].restarts[kind] {
+			m.updateAccount(payer, func(account *modelAccount) { account.counters[kind].Sum -= released })
 		}
+		hold.counted[kind].amount = min(part.amount, uncaptured) - released
 	}
 }
 

@@ -85,8 +85,10 @@ type record struct {
 	creditFields block.Fields
 	// isConsumed is set once the coordinator has an escrow.
 	isConsumed bool
-	// counted, for a hold or an escrow, has the debitHistory.restarts of the counters that it has raised.
-	counted map[block.LimitKind]int
+	// counted, for a hold or an escrow, has its parts in the debit counters.
+	counted countedParts
+	// changes has what a hold reserved after each capture, adjustment and ending.
+	changes []holdChange
 }
 
 func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
@@ -247,7 +249,7 @@ func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) e
 	reasons := m.listRejections(entry, operation)
 	if operation.Result == block.ResultOK && len(reasons) == 0 {
 		current.creditFields = m.inheritLabels(operation)
-		return m.applyEffects(entry, operation)
+		return cmp.Or(m.checkShortfall(operation), m.applyEffects(entry, operation))
 	}
 	if !slices.Contains(reasons, operation.Result) {
 		return fmt.Errorf("result is %s, but the reasons to reject it are %v", operation.Result, reasons)
@@ -275,11 +277,18 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 		// checkAsOfHeight checks that the account is unknown.
 		rejectIf(operation.GetDetails().Resolved.UnknownPayee != 0, block.ResultUnknownPayee)
 		rejectIf(operation.GetDetails().Force && payee.closed && m.getShard(operation.To) == m.getShard(operation.GetDebitedAccount()) &&
-			int64(operation.Amount) > int64(payee.incoming)-payee.balance, block.ResultExcessRepayment)
+			int64(m.computeDebit(operation)) > int64(payee.incoming)-payee.balance, block.ResultExcessRepayment)
 	}
 	if operation.GetStage() == block.StagePayout {
 		rejectIf(entry.Header.Timestamp >= m.escrows[operation.Key()].getDeadline(), block.ResultExpired)
 		return reasons
+	}
+	checkDebit := func() {
+		amount := m.computeDebit(operation)
+		rejectIf(payer.closed, block.ResultAccountClosed)
+		rejectIf(payer.freezeCauses != 0, block.ResultFrozen)
+		rejectIf(amount > 0 && int64(amount) > payer.getSpendable(), block.ResultInsufficientFunds)
+		rejectIf(amount > m.getRoom(operation.From, debitLimits, entry.Header.Timestamp), block.ResultExceedsDebitLimit)
 	}
 	switch operation.Kind {
 	case block.KindRefund:
@@ -289,10 +298,7 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 		fallthrough
 	case block.KindTransfer, block.KindSplit, block.KindHold:
 		if !operation.GetDetails().Force {
-			rejectIf(payer.closed, block.ResultAccountClosed)
-			rejectIf(payer.freezeCauses != 0, block.ResultFrozen)
-			rejectIf(int64(operation.Amount) > payer.getSpendable(), block.ResultInsufficientFunds)
-			rejectIf(operation.Amount > m.getRoom(operation.From, debitLimits, entry.Header.Timestamp), block.ResultExceedsDebitLimit)
+			checkDebit()
 		}
 	case block.KindReleaseOverflow, block.KindReturnOverflow:
 		open := m.diverted[m.findDiversion(operation)]
@@ -303,12 +309,15 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 		fallthrough
 	case block.KindSetLimits, block.KindSetCode:
 		rejectIf(payer.closed && !operation.ChangesOnlyIncomingLimits(), block.ResultAccountClosed)
-	case block.KindCapture, block.KindVoid, block.KindExpireHold:
+	case block.KindCapture, block.KindVoid, block.KindExpireHold, block.KindAdjustHold:
 		hold := m.records[target]
 		isOpen := hold != nil && hold.isOpenHold() && isExpired(hold.operation) == (operation.Kind == block.KindExpireHold)
 		rejectIf(!isOpen, block.ResultHoldNotOpen)
-		rejectIf(isOpen && operation.Amount > hold.operation.Amount, block.ResultExceedsHold)
-		rejectIf(operation.Kind == block.KindCapture && payer.freezeCauses != 0, block.ResultFrozen)
+		rejectIf(isOpen && operation.Kind == block.KindCapture && operation.Amount > hold.getReserved(), block.ResultExceedsHold)
+		rejectIf(operation.Kind == block.KindCapture && payer.freezeCauses != 0 && !operation.Details.Force, block.ResultFrozen)
+		if isOpen && operation.Kind == block.KindAdjustHold && m.computeDebit(operation) > 0 {
+			checkDebit()
+		}
 	default:
 	}
 	return reasons
@@ -327,7 +336,7 @@ func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) b
 			}
 			available += int64(credit.Amount - projected.keepCredit(credit))
 			details := credit.GetDetails()
-			if rejected.Result == block.ResultInsufficientFunds && available >= int64(rejected.Amount) ||
+			if rejected.Result == block.ResultInsufficientFunds && available >= int64(m.computeDebit(rejected)) ||
 				rejected.Result == block.ResultPaymentNotFound && credit.Key() == rejected.Details.Target && (!details.HasRefunder || details.RefundableAmount > 0) {
 				return segment.Height
 			}
@@ -346,7 +355,9 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 	legs := details.Legs
 	switch operation.Kind {
 	case block.KindTransfer, block.KindRefund:
-		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
+		if amount := m.computeDebit(operation); amount > 0 {
+			legs = []block.Leg{{To: operation.To, Amount: amount}}
+		}
 	case block.KindReleaseOverflow, block.KindReturnOverflow:
 		m.resolveDiversion(operation)
 		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
@@ -358,14 +369,8 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.closed = true })
 	case block.KindHold:
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.held += operation.Amount })
-	case block.KindCapture, block.KindVoid, block.KindExpireHold:
-		hold := m.records[details.Target]
-		hold.holdEnding, hold.holdEndHeight = operation.Kind, entry.Height
-		m.updateAccount(operation.From, func(payer *modelAccount) { payer.held -= hold.operation.Amount })
-		if operation.Kind == block.KindCapture && len(legs) == 0 {
-			legs = []block.Leg{{To: hold.operation.To, Amount: cmp.Or(operation.Amount, hold.operation.Amount)}}
-		}
-		m.releaseDebit(hold, legs)
+	case block.KindCapture, block.KindVoid, block.KindExpireHold, block.KindAdjustHold:
+		legs = m.changeHold(entry.Height, operation)
 	case block.KindFreeze:
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.freezeCauses |= 1 << details.FreezeCause })
 	case block.KindUnfreeze:
@@ -436,7 +441,7 @@ func (m *model) newCredit(operation *block.Operation, leg block.Leg, format bloc
 		details.RefundableAmount = operation.Amount
 	}
 	details.Fields.Stage, details.Fields.EscrowAccount = request.Stage, request.EscrowAccount
-	details.Fields.IsForced = request.Force && format >= block.Format5
+	details.Fields.IsForced = request.Force && format >= block.Format5 && operation.Kind != block.KindCapture
 	credit.SetDetails(details)
 	return credit
 }

@@ -101,8 +101,8 @@ func (g *generator) drawNewOperation() *block.Operation {
 	case percentile < 20:
 		g.fillPayment(operation, block.KindHold, 0.7)
 		g.holds = append(g.holds, operation)
-	case percentile < 34 && len(g.holds) > 0:
-		g.fillHoldEnding(operation)
+	case percentile < 36 && len(g.holds) > 0:
+		g.fillHoldChange(operation)
 	case percentile < 44 && len(g.payments) > 0:
 		g.fillRefund(operation)
 	case percentile < 48:
@@ -210,10 +210,12 @@ func (g *generator) fillLegs(operation *block.Operation, drawAmount func() uint6
 	}
 }
 
-func (g *generator) fillHoldEnding(operation *block.Operation) {
+func (g *generator) fillHoldChange(operation *block.Operation) {
 	hold := drawRecent(g.Scheduler, g.holds)
 	operation.Kind, operation.From, operation.Details = block.KindVoid, hold.From, &block.Details{Target: hold.Key()}
-	if g.DrawBool(0.2) {
+	if g.hasVersion5() && g.DrawBool(0.35) {
+		operation.Kind, operation.Amount = block.KindAdjustHold, drawElement(g.Scheduler, hold.Amount/2+1, hold.Amount, 2*hold.Amount, initialBalance)
+	} else if g.DrawBool(0.2) {
 		operation.Kind = block.KindCapture
 		g.fillLegs(operation, func() uint64 { return hold.Amount/3 + 1 })
 	} else if g.DrawBool(0.5) {

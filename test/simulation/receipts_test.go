@@ -108,6 +108,9 @@ func (r *record) checkReceipt(request *block.Operation, answer receipt.Receipt, 
 		return fmt.Errorf("P1: the chain has result %s in block %d of epoch %d at height %d", operation.Result, header.Number, header.Epoch, r.entry.Height)
 	case answer.Status.IsOrdered() && answer.AsOfHeight != r.getAsOfHeight():
 		return fmt.Errorf("expected the AsOfHeight %v", r.getAsOfHeight())
+	case answer.HasAmount != (operation.GetDetails().UpTo && operation.Result == block.ResultOK),
+		answer.HasAmount && answer.Amount != operation.Amount-operation.Details.Resolved.Shortfall:
+		return fmt.Errorf("its amount does not follow from %s", describeOperation(operation))
 	case isSubmission && !request.IsSameRequest(operation) && request.Kind != block.KindCancel && operation.Kind != block.KindCancel:
 		return fmt.Errorf("it is the outcome of another request: %s", describeOperation(operation))
 	case answer.Status == receipt.StatusFinal && operation.Kind == block.KindCreateAccount && answer.Account != operation.Details.Resolved.Account:

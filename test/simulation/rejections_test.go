@@ -20,6 +20,9 @@ var crossShardResults = []block.Result{
 // checkAsOfHeight requires that a read at the recorded height shows the cause of the rejection at position, if it needs one.
 func (m *model) checkAsOfHeight(entry *block.Entry, operations []block.Operation, position int) error {
 	rejected := &operations[position]
+	if rejected.Result == block.ResultOK && rejected.GetDetails().UpTo {
+		return m.checkShortfallHeight(entry, rejected)
+	}
 	if entry.Header.Format < block.Format5 || !slices.Contains(crossShardResults, rejected.Result) {
 		return nil
 	}
@@ -33,10 +36,18 @@ func (m *model) checkAsOfHeight(entry *block.Entry, operations []block.Operation
 	case block.ResultInsufficientFunds:
 		projected := m.projections[height].cloneAccounts()
 		projected.getShard(rejected.From).entries = []block.Entry{*entry} // The group runs at the time of its block.
-		for _, earlier := range operations[position-int(details.Link.Index) : position] {
-			projected.applyMemberTo(rejected.From, &earlier)
+		first, reserved := position-int(details.Link.Index), map[block.Key]uint64{}
+		for _, member := range operations[first : position+1] {
+			reserved[member.GetDetails().Target] = m.records[member.GetDetails().Target].getReservedAt(height)
 		}
-		isShown = int64(rejected.Amount) > projected.accounts[rejected.From].getSpendable()
+		for _, earlier := range operations[first:position] {
+			projected.applyMember(&earlier, reserved)
+		}
+		needed := int64(rejected.Amount)
+		if rejected.Kind == block.KindAdjustHold {
+			needed -= int64(reserved[details.Target])
+		}
+		isShown = needed > 0 && needed > projected.accounts[rejected.From].getSpendable()
 	case block.ResultAccountNotEmpty:
 		isShown = payer.balance != 0 || payer.held != 0
 	case block.ResultPaymentNotFound:
@@ -51,37 +62,34 @@ func (m *model) checkAsOfHeight(entry *block.Entry, operations []block.Operation
 	return nil
 }
 
-// applyMemberTo applies the success of a linked operation to the balance and the holds of id, whose limits divert the excess of a credit.
-func (m *model) applyMemberTo(id block.AccountID, operation *block.Operation) {
-	paid, held := block.Leg{To: operation.To, Amount: operation.Amount}, int64(0)
+// applyMember applies the success of a linked operation to the balances and holds of accounts, whose limits divert the excess of a
+// credit. reserved has the amount of each hold that the group names.
+func (m *model) applyMember(operation *block.Operation, reserved map[block.Key]uint64) {
+	legs, target := operation.Details.Legs, operation.Details.Target
+	var debit, heldChange uint64
 	switch operation.Kind {
 	case block.KindHold:
-		paid, held = block.Leg{}, int64(operation.Amount)
-	case block.KindVoid:
-		paid, held = block.Leg{}, -int64(m.records[operation.Details.Target].operation.Amount)
-	case block.KindCapture:
-		hold := m.records[operation.Details.Target].operation
-		paid, held = block.Leg{To: hold.To, Amount: cmp.Or(operation.Amount, hold.Amount)}, -int64(hold.Amount)
+		heldChange = operation.Amount
+	case block.KindVoid, block.KindCapture, block.KindAdjustHold:
+		var remainder uint64
+		legs, debit, remainder = computeHoldChange(operation, m.records[target].operation.To, reserved[target])
+		heldChange, reserved[target] = remainder-reserved[target], remainder
 	default:
+		if debit = m.computeDebit(operation); len(legs) == 0 {
+			legs = []block.Leg{{To: operation.To, Amount: debit}}
+		}
 	}
-	if operation.From == id {
-		m.updateAccount(id, func(payer *modelAccount) {
-			payer.balance, payer.held = payer.balance-int64(paid.Amount), uint64(int64(payer.held)+held)
-		})
-		return
-	}
-	legs := operation.Details.Legs
-	if len(legs) == 0 {
-		legs = []block.Leg{paid}
-	}
+	m.updateAccount(operation.From, func(payer *modelAccount) {
+		payer.balance, payer.held = payer.balance-int64(debit), payer.held+heldChange
+	})
 	for _, leg := range legs {
-		if leg.To != id {
+		if m.getShard(leg.To) != m.getShard(operation.GetDebitedAccount()) {
 			continue
 		}
-		m.updateAccount(id, func(payee *modelAccount) {
+		m.updateAccount(leg.To, func(payee *modelAccount) {
 			payee.balance, payee.incoming = payee.balance+int64(leg.Amount), payee.incoming+leg.Amount
 		})
-		m.keepAmount(id, leg.Amount, operation.Details.Force)
+		m.keepAmount(leg.To, leg.Amount, operation.Details.Force && operation.Kind != block.KindCapture)
 	}
 }
 

@@ -318,7 +318,7 @@ type Entry struct {
 	Overdrawn uint64 `protobuf:"varint,10,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	// The operation's reference. A capture without one has its hold's.
 	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The hold that a capture ended, and the payment that a refund returned or that was diverted.
+	// The hold of a capture, and the payment that a refund returned or that was diverted.
 	HoldId    string `protobuf:"bytes,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	PaymentId string `protobuf:"bytes,12,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	// The transfer's code and external ID, with those that a capture or a refund has inherited.
@@ -616,9 +616,9 @@ type TransferEvent struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The time at which height was ordered.
 	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// The request. If it ended a hold, to is the hold's payee unless it has credits, and
-	// amount is what was captured, or for a
-	// void or expiry released. A capture without a reference has its hold's. Only
+	// The request. If it names an open hold, to is the hold's payee unless it has credits, and amount is what was captured, what a void
+	// or an expiry released, or what an adjustment leaves reserved. A capture without a reference has its hold's. A final transfer
+	// with up_to has the amount that it paid, which may be 0. Only
 	// KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE, KIND_REFUND and the kinds of overflow and escrow move money.
 	Transfer *Transfer `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Status   Status    `protobuf:"varint,4,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`

@@ -32,7 +32,7 @@ const (
 	Kind_KIND_SPLIT Kind = 1
 	// Reserves amount of the payer's balance for the payee.
 	Kind_KIND_HOLD Kind = 2
-	// Ends the hold hold_id: pays amount or, with whole_hold, all of it to its payee, or pays credits, and releases the rest.
+	// Pays amount of the hold hold_id or, with whole_hold, all of it to its payee, or pays credits. It releases the rest, unless keep_open is set.
 	Kind_KIND_CAPTURE Kind = 3
 	// Ends the hold hold_id and releases all of it.
 	Kind_KIND_VOID Kind = 4
@@ -68,6 +68,8 @@ const (
 	Kind_KIND_ESCROW Kind = 18
 	// The ledger's own move of that amount back to the payer, after the transfer payment_id was rejected.
 	Kind_KIND_RETURN_ESCROW Kind = 19
+	// Makes the hold hold_id reserve amount from now on, beside what was captured. An increase faces the rules of a new hold.
+	Kind_KIND_ADJUST_HOLD Kind = 20
 )
 
 // Enum value maps for Kind.
@@ -93,6 +95,7 @@ var (
 		17: "KIND_RETURN_OVERFLOW",
 		18: "KIND_ESCROW",
 		19: "KIND_RETURN_ESCROW",
+		20: "KIND_ADJUST_HOLD",
 	}
 	Kind_value = map[string]int32{
 		"KIND_TRANSFER":          0,
@@ -115,6 +118,7 @@ var (
 		"KIND_RETURN_OVERFLOW":   17,
 		"KIND_ESCROW":            18,
 		"KIND_RETURN_ESCROW":     19,
+		"KIND_ADJUST_HOLD":       20,
 	}
 )
 
@@ -278,7 +282,7 @@ type Transfer struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The payer's account.
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	// The payee's account. Unset for a split, capture or void.
+	// The payee's account. Unset for a split, and for an operation with hold_id.
 	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Minor units, from 1 to 2^63 - 1. A split may omit it, as may a capture with credits. A capture with whole_hold has none.
 	Amount uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
@@ -286,19 +290,19 @@ type Transfer struct {
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	Kind      Kind   `protobuf:"varint,6,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
 	// From this ledger time on, execution rejects the operation with reason "expired". A hold is also
-	// released at this time. The resolution is one microsecond.
+	// released at this time. The resolution is one microsecond. A void and an adjustment have none.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The 1 to 64 payees of a split or a capture. One with amount 0 is left out. Without a kind, setting it implies KIND_SPLIT.
 	Credits []*Credit `protobuf:"bytes,8,rep,name=credits,proto3" json:"credits,omitempty"`
-	// The id of the hold that a capture or void ends.
+	// The id of the hold of a capture, a void or an adjustment.
 	HoldId string `protobuf:"bytes,9,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// The id of the payment that a refund returns, or that was diverted.
 	PaymentId string `protobuf:"bytes,10,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	// This transfer and the next one of the request succeed together or are both rejected. A group has up to 64
 	// transfers. One whose payer is on another shard than the first payer must be a transfer or a split. Always resend a group whole.
 	Linked bool `protobuf:"varint,11,opt,name=linked,proto3" json:"linked,omitempty"`
-	// For a transfer or refund: debits past a freeze, a closure, the limits and a zero balance. It needs the
-	// account_control scope.
+	// For a transfer or refund: debits past a freeze, a closure, the limits and a zero balance. For a capture: passes a freeze,
+	// and nothing else. It needs the account_control scope.
 	Force bool `protobuf:"varint,12,opt,name=force,proto3" json:"force,omitempty"`
 	// For a split or capture: the payee of exactly one of credits, which alone may refund, up to the whole amount.
 	Refunder uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
@@ -311,7 +315,12 @@ type Transfer struct {
 	ExternalId string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// For a diverted payment: the one of its payer and payee that is neither from nor to. A release or a return needs it only if
 	// several diversions have payment_id and to.
-	Counterparty  *uint64 `protobuf:"varint,15,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	Counterparty *uint64 `protobuf:"varint,15,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// For a capture with amount or credits: the rest of the hold stays reserved. The hold ends if there is no rest.
+	KeepOpen *bool `protobuf:"varint,16,opt,name=keep_open,json=keepOpen,proto3,oneof" json:"keep_open,omitempty"`
+	// For KIND_TRANSFER without credits: pays what the payer has available, at most amount. That may be 0, and never uses an
+	// overdraft. The receipt's amount says what was paid.
+	UpTo          *bool `protobuf:"varint,17,opt,name=up_to,json=upTo,proto3,oneof" json:"up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +472,20 @@ func (x *Transfer) GetCounterparty() uint64 {
 		return *x.Counterparty
 	}
 	return 0
+}
+
+func (x *Transfer) GetKeepOpen() bool {
+	if x != nil && x.KeepOpen != nil {
+		return *x.KeepOpen
+	}
+	return false
+}
+
+func (x *Transfer) GetUpTo() bool {
+	if x != nil && x.UpTo != nil {
+		return *x.UpTo
+	}
+	return false
 }
 
 // Credit is one payee's part of a split.
@@ -618,8 +641,12 @@ type Receipt struct {
 	HoldEndingUnknown *bool `protobuf:"varint,14,opt,name=hold_ending_unknown,json=holdEndingUnknown,proto3,oneof" json:"hold_ending_unknown,omitempty"`
 	// For STATUS_REJECTED: a height at which a read shows the cause. It is at least every height that was final before the
 	// request. It equals height unless another shard could remove the cause, as a credit does. Before cluster version 5, a
-	// rejection with such a cause has none.
+	// rejection with such a cause has none. A final transfer with up_to has it if it paid less than its amount: a read at that
+	// height shows no more available.
 	AsOfHeight *uint64 `protobuf:"varint,13,opt,name=as_of_height,json=asOfHeight,proto3,oneof" json:"as_of_height,omitempty"`
+	// Set exactly for a transfer with up_to that has STATUS_ACCEPTED or STATUS_FINAL: what it paid, which may be 0. Only the final
+	// amount is permanent.
+	Amount *uint64 `protobuf:"varint,15,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// The next three fields are set by GetTransfers, for STATUS_FINAL and STATUS_REJECTED. One that cannot be read
 	// within a second is left out, since the status must not wait for it.
 	//
@@ -763,6 +790,13 @@ func (x *Receipt) GetHoldEndingUnknown() bool {
 func (x *Receipt) GetAsOfHeight() uint64 {
 	if x != nil && x.AsOfHeight != nil {
 		return *x.AsOfHeight
+	}
+	return 0
+}
+
+func (x *Receipt) GetAmount() uint64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
 	}
 	return 0
 }
@@ -1453,7 +1487,7 @@ var File_pollard_v1_transfer_proto protoreflect.FileDescriptor
 const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\n" +
 	"\x19pollard/v1/transfer.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa7\x04\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\x04\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1476,16 +1510,21 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
 	"\vexternal_id\x18* \x01(\tR\n" +
 	"externalId\x12'\n" +
-	"\fcounterparty\x18\x0f \x01(\x04H\x01R\fcounterparty\x88\x01\x01B\r\n" +
+	"\fcounterparty\x18\x0f \x01(\x04H\x01R\fcounterparty\x88\x01\x01\x12 \n" +
+	"\tkeep_open\x18\x10 \x01(\bH\x02R\bkeepOpen\x88\x01\x01\x12\x18\n" +
+	"\x05up_to\x18\x11 \x01(\bH\x03R\x04upTo\x88\x01\x01B\r\n" +
 	"\v_whole_holdB\x0f\n" +
-	"\r_counterparty\"0\n" +
+	"\r_counterpartyB\f\n" +
+	"\n" +
+	"_keep_openB\b\n" +
+	"\x06_up_to\"0\n" +
 	"\x06Credit\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"G\n" +
 	"\vTransferKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb2\x06\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xda\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12*\n" +
@@ -1503,18 +1542,20 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"holdEnding\x88\x01\x01\x123\n" +
 	"\x13hold_ending_unknown\x18\x0e \x01(\bH\x02R\x11holdEndingUnknown\x88\x01\x01\x12%\n" +
 	"\fas_of_height\x18\r \x01(\x04H\x03R\n" +
-	"asOfHeight\x88\x01\x01\x120\n" +
+	"asOfHeight\x88\x01\x01\x12\x1b\n" +
+	"\x06amount\x18\x0f \x01(\x04H\x04R\x06amount\x88\x01\x01\x120\n" +
 	"\btransfer\x18\x14 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12,\n" +
-	"\x0frefunded_amount\x18\x15 \x01(\x04H\x04R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
-	"\x06caller\x18\x16 \x01(\tH\x05R\x06caller\x88\x01\x01\x121\n" +
+	"\x0frefunded_amount\x18\x15 \x01(\x04H\x05R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
+	"\x06caller\x18\x16 \x01(\tH\x06R\x06caller\x88\x01\x01\x121\n" +
 	"\x06limits\x18\x17 \x01(\v2\x19.pollard.v1.ChangedLimitsR\x06limits\x12&\n" +
-	"\faccount_code\x18\x18 \x01(\rH\x06R\vaccountCode\x88\x01\x01\x12\x19\n" +
-	"\x05cause\x18\x19 \x01(\rH\aR\x05cause\x88\x01\x01B\n" +
+	"\faccount_code\x18\x18 \x01(\rH\aR\vaccountCode\x88\x01\x01\x12\x19\n" +
+	"\x05cause\x18\x19 \x01(\rH\bR\x05cause\x88\x01\x01B\n" +
 	"\n" +
 	"\b_accountB\x0e\n" +
 	"\f_hold_endingB\x16\n" +
 	"\x14_hold_ending_unknownB\x0f\n" +
-	"\r_as_of_heightB\x12\n" +
+	"\r_as_of_heightB\t\n" +
+	"\a_amountB\x12\n" +
 	"\x10_refunded_amountB\t\n" +
 	"\a_callerB\x0f\n" +
 	"\r_account_codeB\b\n" +
@@ -1572,7 +1613,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x14GetTransfersResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height*\x9b\x03\n" +
+	"\a_height*\xb1\x03\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1595,7 +1636,8 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x15KIND_RELEASE_OVERFLOW\x10\x10\x12\x18\n" +
 	"\x14KIND_RETURN_OVERFLOW\x10\x11\x12\x0f\n" +
 	"\vKIND_ESCROW\x10\x12\x12\x16\n" +
-	"\x12KIND_RETURN_ESCROW\x10\x13*\xb4\x01\n" +
+	"\x12KIND_RETURN_ESCROW\x10\x13\x12\x14\n" +
+	"\x10KIND_ADJUST_HOLD\x10\x14*\xb4\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x1c\n" +

@@ -47,11 +47,12 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 		if len(transfer.GetCredits()) > 0 {
 			operation.Kind = block.KindSplit
 		} else if transfer.GetExpiresAt() == nil && transfer.GetHoldId() == "" && transfer.GetPaymentId() == "" &&
-			!transfer.GetForce() && transfer.GetRefunder() == 0 && transfer.GetCode() == 0 && transfer.GetExternalId() == "" && transfer.Counterparty == nil {
+			!transfer.GetForce() && transfer.GetRefunder() == 0 && transfer.GetCode() == 0 && transfer.GetExternalId() == "" && transfer.Counterparty == nil &&
+			!transfer.GetUpTo() && !transfer.GetKeepOpen() {
 			return nil
 		}
 	case pollardv1.Kind_KIND_SPLIT, pollardv1.Kind_KIND_HOLD, pollardv1.Kind_KIND_CAPTURE, pollardv1.Kind_KIND_VOID, pollardv1.Kind_KIND_REFUND,
-		pollardv1.Kind_KIND_RELEASE_OVERFLOW, pollardv1.Kind_KIND_RETURN_OVERFLOW:
+		pollardv1.Kind_KIND_RELEASE_OVERFLOW, pollardv1.Kind_KIND_RETURN_OVERFLOW, pollardv1.Kind_KIND_ADJUST_HOLD:
 		operation.Kind = block.Kind(kind)
 	default:
 		return fmt.Errorf("kind %s cannot be submitted as a transfer", kind)
@@ -65,7 +66,7 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 		// Timestamp 0 means no expiry, but a time up to 1970 has expired.
 		operation.Details.ExpiresAt = max(block.NewTimestamp(expiry.AsTime()), 1)
 	}
-	if err := cmp.Or(parseLabels(transfer, operation.Details), parseTarget(transfer, operation)); err != nil {
+	if err := cmp.Or(parseLabels(transfer, operation.Details), parseAmountFlags(transfer, operation), parseTarget(transfer, operation)); err != nil {
 		return err
 	}
 	if parseCredits(transfer, operation); len(operation.Details.Legs) == len(transfer.GetCredits()) {
@@ -77,6 +78,17 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 	if err := operation.Validate(); err != nil {
 		return fmt.Errorf("without the credits of amount 0: %w", err)
 	}
+	return nil
+}
+
+func parseAmountFlags(transfer *pollardv1.Transfer, operation *block.Operation) error {
+	switch {
+	case transfer.GetKeepOpen() && operation.Kind != block.KindCapture:
+		return fmt.Errorf("keepOpen needs kind KIND_CAPTURE, not %s", transfer.GetKind())
+	case transfer.GetUpTo() && operation.Kind != block.KindTransfer:
+		return fmt.Errorf("upTo needs kind KIND_TRANSFER without credits, not %s with %d credits", transfer.GetKind(), len(transfer.GetCredits()))
+	}
+	operation.Details.KeepOpen, operation.Details.UpTo = transfer.GetKeepOpen(), transfer.GetUpTo()
 	return nil
 }
 
@@ -113,13 +125,12 @@ func parseCredits(transfer *pollardv1.Transfer, operation *block.Operation) {
 
 func parseTarget(transfer *pollardv1.Transfer, operation *block.Operation) (err error) {
 	target := &operation.Details.Target
-	endsHold := operation.Kind == block.KindCapture || operation.Kind == block.KindVoid
 	switch {
-	case transfer.GetHoldId() != "" && !endsHold:
-		err = fmt.Errorf("holdId %.*q needs kind KIND_CAPTURE or KIND_VOID, not %s", MaxQuotedBytes, transfer.GetHoldId(), transfer.GetKind())
+	case transfer.GetHoldId() != "" && !operation.Kind.UsesHold():
+		err = fmt.Errorf("holdId %.*q needs kind KIND_CAPTURE, KIND_VOID or KIND_ADJUST_HOLD, not %s", MaxQuotedBytes, transfer.GetHoldId(), transfer.GetKind())
 	case transfer.GetPaymentId() != "" && operation.Kind != block.KindRefund && !operation.Kind.ResolvesDiversion():
 		err = fmt.Errorf("paymentId %.*q needs kind KIND_REFUND, KIND_RELEASE_OVERFLOW or KIND_RETURN_OVERFLOW, not %s", MaxQuotedBytes, transfer.GetPaymentId(), transfer.GetKind())
-	case endsHold:
+	case operation.Kind.UsesHold():
 		target.From = operation.From
 		target.ID, err = ParseID("holdId", transfer.GetHoldId())
 	case operation.Kind == block.KindRefund:

@@ -41,8 +41,11 @@ func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, o
 	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
 		public.Reason, public.Message = answer.Result.String(), describeRejection(answer)
 	}
-	if height, exists := answer.AsOfHeight.Get(); exists && answer.Status == receipt.StatusRejected {
+	if height, exists := answer.AsOfHeight.Get(); exists && answer.Status.IsOrdered() {
 		public.AsOfHeight = new(uint64(height))
+	}
+	if answer.HasAmount && (answer.Status == receipt.StatusAccepted || answer.Status == receipt.StatusFinal) {
+		public.Amount = new(answer.Amount)
 	}
 	if answer.Account != 0 {
 		public.Account = new(uint64(answer.Account))

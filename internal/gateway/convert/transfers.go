@@ -33,6 +33,12 @@ func (b *ReceiptBuilder) FillTransfer(transfer *pollardv1.Transfer, operation *b
 	for _, leg := range details.Legs {
 		transfer.Credits = append(transfer.Credits, &pollardv1.Credit{To: uint64(leg.To), Amount: leg.Amount})
 	}
+	if details.KeepOpen {
+		transfer.KeepOpen = new(true)
+	}
+	if details.UpTo {
+		transfer.UpTo = new(true)
+	}
 	if details.Counterparty != 0 {
 		transfer.Counterparty = new(uint64(details.Counterparty))
 	}

@@ -173,9 +173,11 @@ func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation)
 		event.EscrowAccount = new(uint64(details.EscrowAccount))
 	}
 	switch operation.Kind {
-	case block.KindCapture, block.KindVoid, block.KindExpireHold:
+	case block.KindCapture, block.KindVoid, block.KindExpireHold, block.KindAdjustHold:
 		to, amount := operation.GetResolvedPayment()
 		transfer.Reference, transfer.To, transfer.Amount = operation.GetReference(), uint64(to), amount
+	case block.KindTransfer:
+		transfer.Amount = operation.GetPaidAmount()
 	case block.KindSetLimits:
 		event.Limits = convert.BuildLimitChange(operation)
 	case block.KindOverflow, block.KindReleaseOverflow, block.KindReturnOverflow:

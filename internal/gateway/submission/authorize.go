@@ -51,6 +51,9 @@ func describeNewFeature(operation *block.Operation) string {
 	if len(operation.Reference) > block.MaxShortReferenceBytes {
 		feature = fmt.Sprintf("a reference of more than %d bytes", block.MaxShortReferenceBytes)
 	}
+	if operation.Kind == block.KindCapture && operation.Details.Force {
+		feature = "force on a capture"
+	}
 	operation.GetDetails().VisitFields(func(name string, _ any) { feature = name })
 	return feature
 }
@@ -73,8 +76,8 @@ func findDenial(caller *auth.Caller, operation *block.Operation, isFromOverflow 
 		return fmt.Sprintf("from %d is an overflow account, which needs the scope %s or %s", operation.From, auth.ScopeAccountControl, auth.ScopeTreasury)
 	case isForced && !caller.HasScope(auth.ScopeAccountControl):
 		return fmt.Sprintf("force needs the scope %s, which token %q does not have", auth.ScopeAccountControl, caller.Name)
-	case !isForced && operation.Kind <= block.KindRefund && !caller.HasScope(auth.ScopeTransfer|auth.ScopeTreasury):
-		return fmt.Sprintf("a %s without force needs the scope %s, which token %q does not have", operation.Kind, auth.ScopeTransfer, caller.Name)
+	case !isForced && (operation.Kind <= block.KindRefund || operation.Kind == block.KindAdjustHold) && !caller.HasScope(auth.ScopeTransfer|auth.ScopeTreasury):
+		return fmt.Sprintf("kind %s without force needs the scope %s, which token %q does not have", operation.Kind, auth.ScopeTransfer, caller.Name)
 	case operation.Kind == block.KindCreateAccount && !operation.Details.Treasury && !caller.HasScope(auth.ScopeTransfer):
 		return fmt.Sprintf("an account without treasury true needs the scope %s, which token %q does not have", auth.ScopeTransfer, caller.Name)
 	}

@@ -65,7 +65,7 @@ func (b *Body) VisitKeys(visit func(key Key, position int)) {
 		}
 		switch kind := operation.Kind; {
 		case operation.Details == nil || operation.Result != ResultOK:
-		case kind.EndsHold():
+		case operation.HasEndedHold():
 			visit(operation.Details.Target, position)
 		case kind == KindOverflow, kind == KindReleaseOverflow:
 			visit(operation.GetDivertedPayment().Key, position)

@@ -162,6 +162,8 @@ func (o *Operation) ValidateStage(shardCount int) error {
 		return nil
 	case details.Stage == StageNone, o.Kind == KindCancel && details.Stage != StagePayout:
 		return fmt.Errorf("stage %d does not apply to an operation of kind %s with an escrow", details.Stage, o.Kind)
+	case details.UpTo:
+		return errors.New("upTo does not apply to a remote member")
 	case !escrow.IsEscrow(shardCount) || escrow.Asset(shardCount) != o.From.Asset(shardCount) || escrow.Shard(shardCount) == o.From.Shard(shardCount):
 		return fmt.Errorf("account %d is not another shard's escrow account for the asset of account %d", escrow, o.From)
 	case isLinked != (details.Stage != StageEscrow && o.Kind != KindCancel):
@@ -179,6 +181,8 @@ func validateRemoteMembers(group []Operation, shardCount int) error {
 		case isRemote && member.Kind != KindTransfer && member.Kind != KindSplit:
 			return fmt.Errorf("kind %s is not allowed for a linked transfer from %d, which is on another shard than the first payer, %d: "+
 				"only a transfer or a split is", member.Kind, member.From, first.From)
+		case isRemote && member.GetDetails().UpTo:
+			return fmt.Errorf("upTo is not allowed for a linked transfer from %d, which is on another shard than the first payer, %d", member.From, first.From)
 		case member.GetStage() != StageNone && member.Details.GroupHash != hash:
 			return fmt.Errorf("linked transfer %s from %d has the hash of another group", member.ID, member.From)
 		}

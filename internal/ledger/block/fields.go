@@ -18,6 +18,10 @@ type RequestFields struct {
 	FreezeCause uint8
 	// Asset is that of a new account.
 	Asset AssetID
+	// KeepOpen makes a capture leave the rest of its hold reserved.
+	KeepOpen bool
+	// UpTo makes a transfer pay what its payer has available, if that is less than Amount.
+	UpTo bool
 	// Code and ExternalID are a transfer's own Labels.
 	Code       uint16
 	ExternalID string
@@ -26,7 +30,7 @@ type RequestFields struct {
 
 // ResolvedFields holds the tagged fields that the shard determines. They are zero in a request.
 type ResolvedFields struct {
-	// AsOfHeight is a height at which a read shows the cause of a rejection. It is an input from the leader.
+	// AsOfHeight is a height at which a read shows the cause of a rejection or a Shortfall. It is an input from the leader.
 	AsOfHeight OptionalHeight
 	// UnknownPayee is the leader's verdict that this payee does not exist. It causes ResultUnknownPayee.
 	UnknownPayee AccountID
@@ -37,6 +41,8 @@ type ResolvedFields struct {
 	InheritedExternalID string
 	// DivertedAmount is what was diverted of a refund's PaidAmount, and not released. It comes from the ID index too.
 	DivertedAmount uint64
+	// Shortfall is the part of Amount that a transfer with UpTo has not paid.
+	Shortfall uint64
 	// IsForced marks the credit of a forced payment, to which no incoming limit applies.
 	IsForced bool
 	EscrowTerms
@@ -103,11 +109,11 @@ var fieldTable = fieldSpecs[Fields]{
 		getPointer: func(f *Fields) any { return &f.ForeignPayee },
 	},
 	{
-		tag: 22, name: "code", limit: math.MaxUint16, kinds: paymentKinds | resolutionKinds | 1<<KindVoid, audience: audiencePayee,
+		tag: 22, name: "code", limit: math.MaxUint16, kinds: labelledKinds, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.Code },
 	},
 	{
-		tag: 23, name: "external_id", limit: MaxExternalIDBytes, kinds: paymentKinds | resolutionKinds | 1<<KindVoid, audience: audiencePayee,
+		tag: 23, name: "external_id", limit: MaxExternalIDBytes, kinds: labelledKinds, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.ExternalID },
 	},
 	{
@@ -117,6 +123,18 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.InheritedExternalID },
+	},
+	{
+		tag: 26, name: "keep_open", kinds: 1 << KindCapture, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.KeepOpen },
+	},
+	{
+		tag: 27, name: "up_to", kinds: 1 << KindTransfer, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.UpTo },
+	},
+	{
+		tag: 28, name: "shortfall", limit: MaxAmount, kinds: 1 << KindTransfer, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.Shortfall },
 	},
 	// The last escrowRowCount rows are those of RemoteMember and EscrowTerms. Add any other row above them.
 	{
@@ -167,6 +185,7 @@ const (
 	paymentKinds    kindSet = 1<<KindTransfer | 1<<KindSplit | 1<<KindHold | 1<<KindCapture | 1<<KindRefund
 	remoteKinds     kindSet = 1<<KindTransfer | 1<<KindSplit
 	resolutionKinds kindSet = 1<<KindReleaseOverflow | 1<<KindReturnOverflow
+	labelledKinds   kindSet = paymentKinds | resolutionKinds | 1<<KindVoid | 1<<KindAdjustHold
 )
 
 func (f Fields) appendEncoding(buffer []byte) []byte { return f.getTable().appendEncoding(buffer, f) }

@@ -16,8 +16,8 @@ const (
 	KindSplit
 	// KindHold reserves Amount of From's balance for To, until Details.ExpiresAt if that is set.
 	KindHold
-	// KindCapture ends the hold Details.Target: it pays Amount (0 for all) to the hold's payee, or to
-	// Details.Legs, and releases the rest.
+	// KindCapture pays Amount (0 for all) of the hold Details.Target to the hold's payee, or to Details.Legs. It releases
+	// the rest, unless RequestFields.KeepOpen is set.
 	KindCapture
 	// KindVoid ends the hold Details.Target and releases all of it.
 	KindVoid
@@ -57,6 +57,8 @@ const (
 	// KindReturnEscrow records that the escrow of the rejected member Details.Target goes back from the escrow account From to its
 	// payer To. It has no identity.
 	KindReturnEscrow
+	// KindAdjustHold makes the hold Details.Target reserve Amount. It needs Format5.
+	KindAdjustHold
 	// KindCount is the number of values.
 	KindCount
 )
@@ -64,7 +66,7 @@ const (
 var kindNames = [KindCount]string{
 	"transfer", "split", "hold", "capture", "void", "expire_hold", "refund", "cancel", "freeze",
 	"unfreeze", "create_account", "set_limits", "close_account", "reserve_reference", "set_code",
-	"overflow", "release_overflow", "return_overflow", "escrow", "return_escrow",
+	"overflow", "release_overflow", "return_overflow", "escrow", "return_escrow", "adjust_hold",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -75,17 +77,20 @@ func (k Kind) HasPayer() bool { return k != KindCreateAccount && k != KindReserv
 // HasID reports whether an operation of this kind is a request, and not the ledger's own.
 func (k Kind) HasID() bool { return k != KindExpireHold && k != KindOverflow && k != KindReturnEscrow }
 
-// EndsHold reports whether the Target of an operation of this kind is a hold.
-func (k Kind) EndsHold() bool { return k == KindCapture || k == KindVoid || k == KindExpireHold }
+// NamesHold reports whether the Target of an operation of this kind is a hold.
+func (k Kind) NamesHold() bool { return k.UsesHold() || k == KindExpireHold }
+
+// UsesHold reports whether an operation of this kind is a request that needs an open hold.
+func (k Kind) UsesHold() bool { return k == KindCapture || k == KindVoid || k == KindAdjustHold }
 
 // NamesPayment reports whether the Target of an operation of this kind has the ID of a payment.
 func (k Kind) NamesPayment() bool {
 	return k == KindRefund || k.ConcernsDiversion() || k == KindReturnEscrow
 }
 
-// SpendsFunds reports whether an operation of this kind lowers what its payer has available.
+// SpendsFunds reports whether an operation of this kind may lower what its payer has available.
 func (k Kind) SpendsFunds() bool {
-	return k == KindTransfer || k == KindSplit || k == KindHold || k == KindRefund
+	return k == KindTransfer || k == KindSplit || k == KindHold || k == KindRefund || k == KindAdjustHold
 }
 
 // Leg is one credit of a split or a capture.
@@ -115,7 +120,7 @@ type Details struct {
 	// executed. A hold also ends at that time.
 	ExpiresAt Timestamp
 	Legs      []Leg
-	// Target is the hold that the operation ends, the payment that it refunds, or a diversion.
+	// Target is the hold that the operation changes or ends, the payment that it refunds, or a diversion.
 	Target Key
 	// Shard and Treasury describe a new account.
 	Shard    ShardID
@@ -134,7 +139,7 @@ type Extension struct {
 	// ReservedShard is the shard of the account that a reserved reference names.
 	ReservedShard ShardID
 	Link          Link
-	// Force debits past a freeze, a closure, the limits and a zero balance.
+	// Force debits past a freeze, a closure, the limits and a zero balance. A capture, which then needs Format5, only passes a freeze.
 	Force bool
 	// UsesUniqueID tells which ID the creation of a reserved reference has: see package reference. A reservation sets it, and so
 	// does a creation without unique that has the other ID. It is no part of the request, and needs Format4.
@@ -143,11 +148,11 @@ type Extension struct {
 
 // Resolved holds the values that the shard determines. They are zero in a request.
 type Resolved struct {
-	// Account is a new account's ID, or the payee of the hold that was ended.
+	// Account is a new account's ID, or the payee of the hold that was found.
 	Account AccountID
 	// HoldSlot is the slot of the hold that was opened or found, counted from 1.
 	HoldSlot uint64
-	// HoldAmount is the amount that the ended hold had reserved.
+	// HoldAmount is the amount that this hold had reserved before the operation.
 	HoldAmount uint64
 	// PaidAmount is what Target paid to a refund's payer, and RefundedAmount what that account had
 	// refunded of it before. Both come from the ID index, which no state root covers.
@@ -179,7 +184,8 @@ func (o *Operation) HasPayee(id AccountID) bool {
 
 // NeedsFormat5 reports whether no block of an earlier format can have the request.
 func (o *Operation) NeedsFormat5() bool {
-	return o.Kind >= KindSetCode || len(o.Reference) > MaxShortReferenceBytes || o.Details != nil && o.Details.RequestFields != RequestFields{}
+	return o.Kind >= KindSetCode || len(o.Reference) > MaxShortReferenceBytes ||
+		o.Details != nil && (o.Details.RequestFields != RequestFields{} || o.Kind == KindCapture && o.Details.Force)
 }
 
 // Key returns the operation's identity.
@@ -244,7 +250,9 @@ func (o *Operation) VisitPayments(visit func(to AccountID, amount uint64)) {
 	}
 	switch o.Kind {
 	case KindTransfer, KindRefund, KindOverflow, KindReleaseOverflow, KindReturnOverflow, KindReturnEscrow:
-		visit(o.To, o.Amount)
+		if amount := o.GetPaidAmount(); amount != 0 {
+			visit(o.To, amount)
+		}
 	case KindSplit, KindCapture:
 		details := o.GetDetails()
 		for _, leg := range details.Legs {

@@ -7,6 +7,7 @@ func (b *Body) CountOutcomes() (paymentCount, rejectionCount int) {
 		case operation.Result != ResultOK:
 			rejectionCount++
 		case operation.GetStage() == StageEscrow: // Its coordinator counts it.
+		case operation.Kind == KindTransfer && operation.GetPaidAmount() == 0:
 		case operation.Kind == KindTransfer, operation.Kind == KindSplit, operation.Kind == KindCapture, operation.Kind == KindRefund,
 			operation.Kind.ResolvesDiversion():
 			paymentCount++

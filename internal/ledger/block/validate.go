@@ -48,18 +48,27 @@ func (o *Operation) Validate() error {
 			return fmt.Errorf("refunded payment %s from %d is not a payment from account %d", target.ID, target.From, o.To)
 		}
 		return validatePayment(o.From, o.To, o.Amount)
-	case KindCapture, KindVoid, KindExpireHold:
-		if target.From != o.From || target.ID == (OperationID{}) || target.ID == o.ID {
-			return fmt.Errorf("hold ID %s must name another operation of account %d", target.ID, o.From)
-		}
-		if len(details.Legs) > 0 {
-			return o.validateLegs()
-		}
+	case KindCapture, KindVoid, KindExpireHold, KindAdjustHold:
+		return o.validateHoldChange()
 	case KindOverflow, KindReleaseOverflow, KindReturnOverflow:
 		return o.validateDiversion()
 	case KindSetLimits:
 		return details.validateLimitChanges()
 	default:
+	}
+	return nil
+}
+
+func (o *Operation) validateHoldChange() error {
+	switch details := o.GetDetails(); {
+	case details.Target.From != o.From || details.Target.ID == (OperationID{}) || details.Target.ID == o.ID:
+		return fmt.Errorf("hold ID %s must name another operation of account %d", details.Target.ID, o.From)
+	case len(details.Legs) > 0:
+		return o.validateLegs()
+	case o.Amount == 0 && o.Kind == KindAdjustHold:
+		return errors.New("amount 0 is not positive: void the hold to release all of it")
+	case o.Amount == 0 && details.KeepOpen:
+		return errors.New("keepOpen needs amount or credits: a capture of the whole hold ends it")
 	}
 	return nil
 }
@@ -106,25 +115,25 @@ func (o *Operation) validateLegs() error {
 func (o *Operation) validateUnusedFields() error {
 	details := o.GetDetails()
 	hasPayee := o.Kind == KindTransfer || o.Kind == KindHold || o.Kind.NamesPayment()
-	hasAmount := hasPayee || o.Kind == KindSplit || o.Kind == KindCapture
+	hasAmount := hasPayee || o.Kind == KindSplit || o.Kind == KindCapture || o.Kind == KindAdjustHold
 	var field string
 	switch {
 	case o.To != 0 && !hasPayee && o.Kind != KindReserveReference:
 		field = fmt.Sprintf("to %d", o.To)
 	case o.Amount != 0 && !hasAmount:
 		field = fmt.Sprintf("amount %d", o.Amount)
-	case details.ExpiresAt != 0 && !hasAmount:
+	case details.ExpiresAt != 0 && (!hasAmount || o.Kind == KindAdjustHold):
 		field = "expiresAt"
 	case len(details.Legs) != 0 && o.Kind != KindSplit && o.Kind != KindCapture:
 		field = "credits"
-	case details.Target != Key{} && !o.Kind.EndsHold() && !o.Kind.NamesPayment():
+	case details.Target != Key{} && !o.Kind.NamesHold() && !o.Kind.NamesPayment():
 		field = fmt.Sprintf("target %s", details.Target.ID)
 	case details.Shard != 0 && o.Kind.HasPayer(), details.Treasury && o.Kind != KindCreateAccount,
 		details.ReservedShard != 0 && o.Kind != KindReserveReference, details.UsesUniqueID && o.Kind.HasPayer():
 		field = "shard or treasury"
 	case details.Refunder != 0 && len(details.Legs) == 0:
 		return fmt.Errorf("refunder %d needs credits", details.Refunder)
-	case details.Force && o.Kind != KindTransfer && o.Kind != KindRefund:
+	case details.Force && o.Kind != KindTransfer && o.Kind != KindRefund && o.Kind != KindCapture:
 		field = "force"
 	case details.Link != Link{} && !hasAmount && o.Kind != KindVoid:
 		field = "linked"

@@ -26,8 +26,8 @@ func ProveOperation(body *block.Body, position int, recipient Recipient) ([]byte
 	payees, holdPayee := listPayees(&operation), operation.GetDetails().Resolved.Account
 	// A capture also names its hold's payee, even if no credit goes to it. A release or a return names its payee's own counterparty.
 	hasSeveralPayees := len(payees) > 1 || holdPayee != 0 && holdPayee != payees[0] && !operation.Kind.ResolvesDiversion()
-	// The record of a cancelled payment, or of a capture that found no hold, does not say whom it would have paid.
-	isPayeeUnknown := payees[0] == 0 && (operation.Kind == block.KindCancel || operation.Kind == block.KindCapture)
+	// The record of a cancelled payment, or of a capture or an adjustment that found no hold, does not say whom it would have paid.
+	isPayeeUnknown := payees[0] == 0 && (operation.Kind == block.KindCancel || operation.Kind == block.KindCapture || operation.Kind == block.KindAdjustHold)
 	switch {
 	case recipient == Recipient{} && hasSeveralPayees:
 		return nil, wire.EvidenceRefusal_EVIDENCE_REFUSAL_SEVERAL_PAYEES

@@ -83,7 +83,7 @@ func NewChain(failer Failer, draw func(limit int) int) *Chain {
 		model: model{
 			shardCount: ShardCount, accounts: map[block.AccountID]Account{}, holds: map[block.Key]block.Operation{},
 			diverted: map[block.Payment]diversion{}, unreleased: map[block.Payment]uint64{},
-			counted: map[block.Key]state.CounterSerials{},
+			counted: map[block.Key]countedParts{},
 			paid:    map[block.Payment]uint64{}, refunded: map[block.Payment]uint64{}, now: block.NewTimestamp(time.Date(1970, 1, 2, 0, 0, 0, 0, time.UTC)) - blocksBeforeMidnight,
 		},
 	}

@@ -30,12 +30,13 @@ type Payment struct {
 
 // model is a second implementation of the ledger's rules, on maps, for all shards at once.
 type model struct {
-	shardCount     int
-	accounts       map[block.AccountID]Account
+	shardCount int
+	accounts   map[block.AccountID]Account
+	// holds has the Amount that each still reserves.
 	holds          map[block.Key]block.Operation
 	paid, refunded map[block.Payment]uint64
-	// counted has the serial numbers of the counters that each hold has raised.
-	counted map[block.Key]state.CounterSerials
+	// counted has what each hold has in the debit counters.
+	counted map[block.Key]countedParts
 	// diverted has what remains in the overflow accounts, and unreleased also what was returned.
 	diverted   map[block.Payment]diversion
 	unreleased map[block.Payment]uint64
@@ -56,6 +57,7 @@ func (m *model) clone() model {
 	clone := *m
 	clone.accounts, clone.holds, clone.paid, clone.refunded = maps.Clone(m.accounts), maps.Clone(m.holds), maps.Clone(m.paid), maps.Clone(m.refunded)
 	clone.payments, clone.diverted, clone.unreleased = slices.Clip(m.payments), maps.Clone(m.diverted), maps.Clone(m.unreleased)
+	clone.counted = maps.Clone(m.counted)
 	return clone
 }
 
@@ -75,7 +77,7 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultAccountClosed
 	case kind == block.KindCloseAccount && (payer.Balance > 0 || payer.Overdrawn > 0 || payer.Held > 0):
 		return block.ResultAccountNotEmpty
-	case kind >= block.KindFreeze && !kind.ResolvesDiversion():
+	case kind >= block.KindFreeze && !kind.ResolvesDiversion() && kind != block.KindAdjustHold:
 		return block.ResultOK
 	case m.isExpired(operation):
 		return block.ResultExpired
@@ -87,13 +89,15 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return m.decideResolution(operation)
 	case kind == block.KindExpireHold && isOpen && m.isExpired(&hold), kind == block.KindVoid && isOpen && !m.isExpired(&hold):
 		return block.ResultOK
-	case kind == block.KindExpireHold, kind == block.KindVoid, kind == block.KindCapture && (!isOpen || m.isExpired(&hold)):
+	case kind == block.KindExpireHold, kind == block.KindVoid, (kind == block.KindCapture || kind == block.KindAdjustHold) && (!isOpen || m.isExpired(&hold)):
 		return block.ResultHoldNotOpen
 	case kind == block.KindRefund && m.paid[payment] == 0:
 		return block.ResultPaymentNotFound
 	case kind == block.KindRefund && m.refunded[payment]+m.unreleased[payment]+operation.Amount > m.paid[payment]:
 		return block.ResultExceedsPayment
-	case kind == block.KindCapture && payer.FreezeCauses != 0:
+	case kind == block.KindAdjustHold && operation.Amount <= hold.Amount:
+		return block.ResultOK
+	case kind == block.KindCapture && payer.FreezeCauses != 0 && !operation.Details.Force:
 		return block.ResultFrozen
 	case kind == block.KindCapture && operation.Amount > hold.Amount:
 		return block.ResultExceedsHold
@@ -103,24 +107,36 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 	return m.decideDebit(operation)
 }
 
+// computeDebit returns what a debit, a new hold or an adjustment takes of its payer's funds.
+func (m *model) computeDebit(operation *block.Operation) uint64 {
+	switch payer, details := m.accounts[operation.From], operation.GetDetails(); {
+	case operation.Kind == block.KindAdjustHold:
+		return uint64(max(int64(operation.Amount)-int64(m.holds[details.Target].Amount), 0))
+	case details.UpTo:
+		return min(operation.Amount, uint64(max(int64(payer.Balance)-int64(payer.Held), 0)))
+	}
+	return operation.Amount
+}
+
 func (m *model) decideDebit(operation *block.Operation) block.Result {
+	amount := m.computeDebit(operation)
 	switch payer, payee := m.accounts[operation.From], m.accounts[operation.To]; {
 	case operation.GetDetails().Force:
-		if m.format >= block.Format5 && payee.Closed && operation.To.Shard(m.shardCount) == operation.From.Shard(m.shardCount) && operation.Amount > payee.Overdrawn {
+		if m.format >= block.Format5 && payee.Closed && operation.To.Shard(m.shardCount) == operation.From.Shard(m.shardCount) && amount > payee.Overdrawn {
 			return block.ResultExcessRepayment
 		}
 	case payer.Closed:
 		return block.ResultAccountClosed
 	case payer.FreezeCauses != 0:
 		return block.ResultFrozen
-	case payer.Overdrawn+payer.Held+operation.Amount > payer.Balance+payer.OverdraftLimit:
+	case amount > 0 && payer.Overdrawn+payer.Held+amount > payer.Balance+payer.OverdraftLimit:
 		return block.ResultInsufficientFunds
-	case operation.Amount > m.getRoom(operation.From, debitLimits):
+	case amount > m.getRoom(operation.From, debitLimits):
 		return block.ResultExceedsDebitLimit
-	case operation.Kind == block.KindHold:
+	case operation.Kind == block.KindHold, operation.Kind == block.KindAdjustHold:
 		return block.ResultOK
 	}
-	return m.decideDebt(operation.From, operation.Amount)
+	return m.decideDebt(operation.From, amount)
 }
 
 func (m *model) decideDebt(payer block.AccountID, amount uint64) block.Result {
@@ -166,22 +182,16 @@ func (m *model) applyOperation(operation *block.Operation) {
 		m.refunded[block.Payment{Key: details.Target, Payee: operation.From}] += operation.Amount
 		m.movePayments(operation, new(block.Operation), operation.To, operation.Amount)
 	case block.KindTransfer, block.KindSplit:
-		m.movePayments(operation, new(block.Operation), operation.To, operation.Amount)
+		if amount := m.computeDebit(operation); amount > 0 {
+			m.movePayments(operation, new(block.Operation), operation.To, amount)
+		}
 	case block.KindReleaseOverflow, block.KindReturnOverflow:
 		m.resolveDiversion(operation)
 	case block.KindHold:
 		m.holds[operation.Key()] = *operation
 		m.updateAccount(operation.From, func(a *Account) { a.Held += operation.Amount })
-	case block.KindCapture, block.KindVoid, block.KindExpireHold:
-		hold := m.holds[details.Target]
-		delete(m.holds, details.Target)
-		m.updateAccount(operation.From, func(a *Account) { a.Held -= hold.Amount })
-		var captured uint64
-		if operation.Kind == block.KindCapture {
-			captured = cmp.Or(operation.Amount, hold.Amount)
-			m.movePayments(operation, &hold, hold.To, captured)
-		}
-		m.releaseDebit(details.Target, hold.Amount-captured)
+	case block.KindCapture, block.KindVoid, block.KindExpireHold, block.KindAdjustHold:
+		m.changeHold(operation)
 	case block.KindFreeze:
 		m.updateAccount(operation.From, func(a *Account) { a.FreezeCauses |= 1 << details.FreezeCause })
 	case block.KindUnfreeze:
@@ -199,6 +209,30 @@ func (m *model) applyOperation(operation *block.Operation) {
 	}
 }
 
+func (m *model) changeHold(operation *block.Operation) {
+	key := operation.Details.Target
+	hold := m.holds[key]
+	var captured, remainder uint64
+	if operation.Kind == block.KindCapture {
+		captured = cmp.Or(operation.Amount, hold.Amount)
+		m.movePayments(operation, &hold, hold.To, captured)
+	}
+	if operation.Kind == block.KindAdjustHold {
+		remainder = operation.Amount
+	} else if operation.Details.KeepOpen {
+		remainder = hold.Amount - captured
+	}
+	m.updateAccount(key.From, func(a *Account) { a.Held += remainder - hold.Amount })
+	if remainder <= hold.Amount-captured {
+		m.releaseDebit(key, hold.Amount-captured, remainder)
+	}
+	hold.Amount = remainder
+	m.holds[key] = hold
+	if remainder == 0 {
+		delete(m.holds, key)
+	}
+}
+
 // movePayments pays the operation's legs or, if it has none, amount to payee. hold is zero unless that is a capture.
 func (m *model) movePayments(operation, hold *block.Operation, payee block.AccountID, amount uint64) {
 	details := operation.GetDetails()
@@ -212,7 +246,7 @@ func (m *model) movePayments(operation, hold *block.Operation, payee block.Accou
 		if leg.To == details.Refunder {
 			added.RefundableAmount = amount
 		}
-		added.Fields.IsForced = details.Force && m.format >= block.Format5
+		added.Fields.IsForced = details.Force && m.format >= block.Format5 && operation.Kind != block.KindCapture
 		credit.SetDetails(added)
 		m.payments = append(m.payments, Payment{Credit: credit, Height: m.height})
 		m.updateAccount(operation.From, func(a *Account) { a.addNet(-int64(leg.Amount)) })

@@ -76,15 +76,22 @@ func (m *model) countAmount(id block.AccountID, kinds []block.LimitKind, amount 
 	m.accounts[id] = account
 }
 
+// countedParts has what one hold has in its payer's daily and monthly counters, while those have the serial numbers.
+type countedParts [block.DebitLimitKindCount]struct{ serial, amount uint64 }
+
 func (m *model) countDebit(operation *block.Operation) {
-	if !slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind) || operation.GetDetails().Force {
+	amount, key := m.computeDebit(operation), operation.Key()
+	debitKinds := []block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund, block.KindAdjustHold}
+	if !slices.Contains(debitKinds, operation.Kind) || operation.GetDetails().Force || amount == 0 {
 		return
 	}
-	m.countAmount(operation.From, debitLimits, operation.Amount)
-	if operation.Kind != block.KindHold || m.format < block.Format5 {
+	m.countAmount(operation.From, debitLimits, amount)
+	if operation.Kind == block.KindAdjustHold {
+		key = operation.Details.Target
+	} else if operation.Kind != block.KindHold || m.format < block.Format5 {
 		return
 	}
-	var counted state.CounterSerials
+	counted := m.counted[key]
 	payer, lastSerial := m.accounts[operation.From], &m.lastSerials[operation.From.Shard(m.shardCount)]
 	for _, kind := range debitLimits {
 		if m.getLimits(operation.From)[kind] == 0 {
@@ -94,19 +101,27 @@ func (m *model) countDebit(operation *block.Operation) {
 			*lastSerial++
 			payer.Serials[kind] = *lastSerial
 		}
-		counted[kind] = payer.Serials[kind]
+		if counted[kind].serial != payer.Serials[kind] {
+			counted[kind].serial, counted[kind].amount = payer.Serials[kind], 0
+		}
+		counted[kind].amount += amount
 	}
-	m.accounts[operation.From], m.counted[operation.Key()] = payer, counted
+	m.accounts[operation.From], m.counted[key] = payer, counted
 }
 
-func (m *model) releaseDebit(hold block.Key, amount uint64) {
-	m.updateAccount(hold.From, func(a *Account) {
-		for kind, serial := range m.counted[hold] {
-			if serial != 0 && serial == a.Serials[kind] {
-				a.Counters[kind].Sum -= amount
+// releaseDebit lowers a hold from uncaptured to remainder.
+func (m *model) releaseDebit(hold block.Key, uncaptured, remainder uint64) {
+	counted := m.counted[hold]
+	for kind, part := range counted {
+		released := min(part.amount, uncaptured-remainder)
+		counted[kind].amount = min(part.amount, uncaptured) - released
+		m.updateAccount(hold.From, func(a *Account) {
+			if part.serial == a.Serials[kind] {
+				a.Counters[kind].Sum -= released
 			}
-		}
-	})
+		})
+	}
+	m.counted[hold] = counted
 }
 
 func (m *model) setLimits(id block.AccountID, details *block.Details) {

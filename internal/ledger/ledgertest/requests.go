@@ -14,7 +14,7 @@ import (
 var (
 	linkableKinds = []block.Kind{
 		block.KindTransfer, block.KindTransfer, block.KindTransfer, block.KindTransfer, block.KindSplit, block.KindHold,
-		block.KindHold, block.KindCapture, block.KindCapture, block.KindVoid, block.KindRefund, block.KindRefund,
+		block.KindHold, block.KindCapture, block.KindCapture, block.KindVoid, block.KindRefund, block.KindRefund, block.KindAdjustHold, block.KindAdjustHold,
 	}
 	requestKinds = slices.Concat(linkableKinds, []block.Kind{
 		block.KindCancel, block.KindFreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindCreateAccount,
@@ -100,11 +100,14 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 			g.holdKeys[shard] = append(g.holdKeys[shard], request.Key())
 		} else {
 			details.Force = g.draw(3) == 1
+			if g.model.format >= block.Format5 && g.draw(3) == 1 {
+				details.UpTo, request.Amount = true, 3*request.Amount
+			}
 		}
 	case block.KindSplit:
 		g.addLegs(request)
-	case block.KindCapture, block.KindVoid:
-		g.completeHoldEnding(request, shard)
+	case block.KindCapture, block.KindVoid, block.KindAdjustHold:
+		g.completeHoldChange(request, shard)
 	case block.KindRefund:
 		g.completeRefund(request, shard)
 	case block.KindReleaseOverflow, block.KindReturnOverflow:
@@ -125,7 +128,7 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 	}
 	if request.Details != nil && g.model.format >= block.Format5 {
 		g.addControlFields(request)
-		if g.draw(4) == 1 {
+		if g.draw(4) == 1 || details.UpTo {
 			g.addLeaderInputs(request)
 		}
 	}
@@ -160,13 +163,13 @@ func (g *requestGenerator) addControlFields(request *block.Operation) {
 func (g *requestGenerator) addLeaderInputs(request *block.Operation) {
 	resolved := &request.Details.Resolved
 	resolved.AsOfHeight = block.NewOptionalHeight(g.model.height - 1)
-	if request.To != 0 && request.Kind != block.KindRefund && g.draw(3) == 1 {
+	if request.To != 0 && request.Kind != block.KindRefund && !request.Details.UpTo && g.draw(3) == 1 {
 		request.To += 1 << 20
 		resolved.UnknownPayee = request.To
 	}
 }
 
-func (g *requestGenerator) completeHoldEnding(request *block.Operation, shard block.ShardID) {
+func (g *requestGenerator) completeHoldChange(request *block.Operation, shard block.ShardID) {
 	details := request.Details
 	details.Target = block.Key{From: request.From, ID: g.generateID()}
 	if index := len(g.holdKeys[shard]) - 1 - g.draw(3); index >= 0 {
@@ -175,12 +178,23 @@ func (g *requestGenerator) completeHoldEnding(request *block.Operation, shard bl
 	if request.From = details.Target.From; request.Kind == block.KindVoid {
 		return
 	}
+	if request.Kind == block.KindAdjustHold {
+		request.Amount = g.drawAmount()
+		return
+	}
 	request.InheritFromHold(new(g.model.holds[details.Target]))
 	switch g.draw(3) {
 	case 1:
 		request.Amount = g.drawAmount()
 	case 2:
 		g.addLegs(request)
+	}
+	if g.model.format < block.Format5 {
+		return
+	}
+	details.Force, details.KeepOpen = g.draw(4) == 1, request.Amount > 0 && g.draw(2) == 1
+	if reserved := g.model.holds[details.Target].Amount; details.KeepOpen && len(details.Legs) == 0 {
+		request.Amount = max(reserved/uint64(1+g.draw(4)), 1)
 	}
 }
 

@@ -19,6 +19,11 @@ const hasAsOfHeightFlag = 0x40
 // isEscrowFlag in an encoded status is Receipt.IsEscrow, which needs block.Format5 too.
 const isEscrowFlag = 0x20
 
+// hasAmountFlag is Receipt.HasAmount, which needs block.Format5 too. Amount then comes last.
+const hasAmountFlag = 0x10
+
+const statusFlags = hasAsOfHeightFlag | isEscrowFlag | hasAmountFlag
+
 // EncodeUpdates encodes one shard's updates for a peer. It leaves out Last.
 func EncodeUpdates(updates []Update) []byte {
 	buffer := binary.AppendUvarint(make([]byte, 0, 2+len(updates)*16), uint64(len(updates)))
@@ -31,6 +36,9 @@ func EncodeUpdates(updates []Update) []byte {
 		if update.IsEscrow {
 			status |= isEscrowFlag
 		}
+		if update.HasAmount {
+			status |= hasAmountFlag
+		}
 		for _, value := range [...]uint64{
 			uint64(update.Index), status, uint64(update.Result), uint64(update.Refusal),
 			uint64(update.HoldEnding), uint64(update.Shard), uint64(update.Epoch), uint64(update.Number),
@@ -40,6 +48,9 @@ func EncodeUpdates(updates []Update) []byte {
 		}
 		if status&hasAsOfHeightFlag != 0 {
 			buffer = binary.AppendUvarint(buffer, uint64(update.AsOfHeight))
+		}
+		if update.HasAmount {
+			buffer = binary.AppendUvarint(buffer, update.Amount)
 		}
 	}
 	return buffer
@@ -51,10 +62,11 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 	updates := make([]Update, reader.ReadCount("update count", MaxEncodedCount))
 	for index := range updates {
 		update, position := &updates[index], reader.ReadBounded("index", MaxEncodedCount-1)
-		status := reader.ReadBounded("status", hasAsOfHeightFlag|isEscrowFlag|int(statusCount-1))
+		status := reader.ReadBounded("status", statusFlags|int(statusCount-1))
 		*update = Update{Index: position, Receipt: Receipt{
-			Status:     Status(status &^ (hasAsOfHeightFlag | isEscrowFlag)),
+			Status:     Status(status &^ statusFlags),
 			IsEscrow:   status&isEscrowFlag != 0,
+			HasAmount:  status&hasAmountFlag != 0,
 			Result:     block.Result(reader.ReadBounded("result", int(block.ResultCount)-1)),
 			Refusal:    Refusal(reader.ReadBounded("refusal", int(RefusalCount)-1)),
 			HoldEnding: block.Kind(reader.ReadBounded("hold ending", int(block.KindExpireHold))),
@@ -69,6 +81,9 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 		update.AsOfHeight = update.deriveAsOfHeight()
 		if status&hasAsOfHeightFlag != 0 {
 			update.AsOfHeight = block.OptionalHeight(reader.ReadUvarint())
+		}
+		if update.HasAmount {
+			update.Amount = reader.ReadUvarint()
 		}
 		if update.Status >= statusCount || status&hasAsOfHeightFlag != 0 && update.AsOfHeight == update.deriveAsOfHeight() {
 			reader.Failf("status %#x with the encoded asOfHeight %d is not canonical", status, update.AsOfHeight)

@@ -99,7 +99,9 @@ type Receipt struct {
 	// IsEscrow means that the operation has only moved its amount to the escrow account Account, whose shard decides the outcome.
 	// A node gives its callers such a receipt only with StatusUnknown.
 	IsEscrow bool
-	Shard    block.ShardID
+	// HasAmount is set for a successful transfer with UpTo, which has paid Amount.
+	HasAmount bool
+	Shard     block.ShardID
 	// Epoch and Number identify the block, for a pending or ordered status.
 	Epoch  block.Epoch
 	Number block.Number
@@ -107,11 +109,12 @@ type Receipt struct {
 	Height block.Height
 	// HoldEndingHeight is a height that includes HoldEnding, or 0 before cluster version 4. EncodeUpdates leaves it out.
 	HoldEndingHeight block.Height
-	// AsOfHeight is a height at which a read shows the cause of a rejection. A pending receipt has it only if its block does.
+	// AsOfHeight is a height at which a read shows the cause of a rejection or a shortfall. A pending receipt has it only if its block does.
 	AsOfHeight block.OptionalHeight
 	// Account is the new account of a final creation, or the account that a refusal or a rejection is about.
 	Account    block.AccountID
 	RetryAfter time.Duration
+	Amount     uint64
 }
 
 // NewPending returns the receipt of an operation that was executed in the given block. It includes a new
@@ -128,6 +131,8 @@ func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoc
 		pending.Account = executed.GetDetails().Resolved.Account
 	} else if executed.GetStage() == block.StageEscrow {
 		pending.IsEscrow, pending.Account = true, executed.Details.EscrowAccount
+	} else if details := executed.Details; details != nil && details.UpTo {
+		pending.HasAmount, pending.Amount, pending.AsOfHeight = true, executed.GetPaidAmount(), details.Resolved.AsOfHeight
 	}
 	return pending
 }

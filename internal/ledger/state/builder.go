@@ -226,7 +226,7 @@ func (b *Builder) appendRequest(request *block.Operation) *block.Operation {
 }
 
 func (b *Builder) claimHoldSlot(operation *block.Operation) {
-	if operation.Kind.EndsHold() {
+	if operation.Kind.NamesHold() {
 		operation.Details.Resolved.HoldSlot = b.state.findHoldSlot(operation.Details.Target)
 	} else if operation.Kind.ResolvesDiversion() {
 		operation.Details.Resolved.HoldSlot = b.state.findDiversionSlot(operation)

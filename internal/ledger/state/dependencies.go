@@ -68,15 +68,21 @@ func (b *Builder) dependsOnCounters(group []block.Operation, index int) bool {
 	if !limits.HasDebitLimit() {
 		return false
 	}
-	var sum uint64
+	var minSum, maxSum uint64
 	for earlier := range index + 1 {
-		if member := &group[earlier]; member.From == id && isSubjectToLimits(member) {
-			if sum += member.Amount; sum > min(limits[block.DailyDebitLimit].GetAmount(), limits[block.MonthlyDebitLimit].GetAmount()) {
-				return false
-			}
+		member := &group[earlier]
+		if member.From != id || !isSubjectToLimits(member) {
+			continue
+		}
+		amount := b.computeNeededAmount(group, earlier)
+		if maxSum = min(maxSum+amount, block.MaxAmount); !member.GetDetails().UpTo {
+			minSum += amount
+		}
+		if minSum > min(limits[block.DailyDebitLimit].GetAmount(), limits[block.MonthlyDebitLimit].GetAmount()) {
+			return false
 		}
 	}
-	return sum > payer.getRoom(block.DailyDebitLimit, &limits, b.state.timestamp, getLateSums(&b.lateDebits, id))
+	return maxSum > payer.getRoom(block.DailyDebitLimit, &limits, b.state.timestamp, getLateSums(&b.lateDebits, id))
 }
 
 func (b *Builder) getLimits(id block.AccountID, account *Account) block.Limits {
@@ -103,12 +109,19 @@ func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
 	}
 	payer := b.getPayer(operation)
 	spendable := payer.getSpendable()
+	if operation.Details != nil && operation.Details.UpTo {
+		spendable = payer.GetAvailable()
+	}
 	for earlier := range index + 1 {
 		if member := &group[earlier]; member.From == operation.From {
-			if member.Amount > spendable {
+			amount := member.Amount
+			if member.Kind == block.KindAdjustHold {
+				amount = b.computeNeededAmount(group, earlier)
+			}
+			if amount > spendable {
 				return true
 			}
-			spendable -= member.Amount
+			spendable -= amount
 		}
 	}
 	return false
@@ -143,7 +156,7 @@ func (b *Builder) mayExceedDebtLimit(group []block.Operation) bool {
 // getDebitAmount returns what the operation takes from its payer's balance if it succeeds.
 func (b *Builder) getDebitAmount(operation *block.Operation) uint64 {
 	switch {
-	case operation.Kind == block.KindHold || operation.GetStage() == block.StagePayout:
+	case operation.Kind == block.KindHold || operation.Kind == block.KindAdjustHold || operation.GetStage() == block.StagePayout:
 		return 0
 	case operation.Kind == block.KindCapture && operation.Amount == 0:
 		return b.findHold(operation.Details.Target).amount

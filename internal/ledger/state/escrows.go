@@ -42,7 +42,8 @@ func (s *State) consumeEscrowCredit(credit *block.Credit) (excess uint64, _ erro
 	}
 	var payer accountUpdate
 	s.loadAccount(index, &payer)
-	payer.releaseDebit(counted, credit.Amount)
+	returned := hold{amount: credit.Amount, counted: counted}
+	returned.releaseAmount(&payer.Account, credit.Amount)
 	excess = payer.keepReturnedEscrow(payer.findLimits(payer.asset, s.rules, new(block.Limits)), credit.Amount)
 	s.storeAccount(&payer)
 	return excess, nil
@@ -85,10 +86,7 @@ func (s *State) readClaimedEscrow(member *block.Operation, resolved *block.Resol
 
 // endEscrow takes the escrow in slot out of its account.
 func (s *State) endEscrow(slot uint64, open hold) {
-	s.freeSlot(slot, open)
-	if s.isLinking {
-		s.undoSteps = append(s.undoSteps, func() { s.fillSlot(open) })
-	}
+	s.replaceHold(slot, open, hold{})
 	var account accountUpdate
 	s.loadAccount(open.to.Index(s.shardCount), &account)
 	account.subtractDebit(open.amount)
@@ -109,7 +107,7 @@ func (s *State) executePayout(member *block.Operation, resolved *block.Resolved)
 	if result, err := s.checkPayees(member, resolved); err != nil || result != block.ResultOK {
 		return result, err
 	}
-	if member.Details.Force && s.isExcessRepayment(member) {
+	if member.Details.Force && s.isExcessRepayment(member, member.Amount) {
 		return block.ResultExcessRepayment, nil
 	}
 	s.endEscrow(resolved.HoldSlot, open)

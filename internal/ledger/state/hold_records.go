@@ -16,9 +16,11 @@ type hold struct {
 	nextFreeSlot uint64
 	// referenceDigest is 0 for a hold from before block.Format3.
 	referenceDigest uint64
-	// counted names the sums that have all of amount. It is zero for a hold from before block.Format5.
+	// counted names the sums that have amount, except for its part in uncounted. It is zero for a hold from before block.Format5.
 	counted CounterSerials
-	labels  holdLabels
+	// uncounted is not 0 only after an increase. Invariant: each element is at most amount.
+	uncounted [block.DebitLimitKindCount]uint64
+	labels    holdLabels
 	diversion
 	// groupHash is set only in an escrow.
 	groupHash block.GroupHash
@@ -43,6 +45,8 @@ const (
 	returnableWord
 	firstGroupHashWord
 	secondGroupHashWord
+	dailyUncountedWord
+	monthlyUncountedWord
 	holdWordCount
 
 	fixedHoldWordCount = holdBytes / 8
@@ -73,6 +77,7 @@ func (s *State) decodeHold(record []byte) hold {
 		key: block.Key{From: block.AccountID(words[payerWord])}, to: block.AccountID(words[payeeWord]), amount: words[amountWord],
 		expiresAt: block.Timestamp(words[expiryWord]), nextFreeSlot: words[nextFreeSlotWord], referenceDigest: words[referenceDigestWord],
 		counted:   CounterSerials{words[dailySerialWord], words[monthlySerialWord]},
+		uncounted: [...]uint64{words[dailyUncountedWord], words[monthlyUncountedWord]},
 		labels:    holdLabels{code: uint16(words[holdCodeWord]), externalIDDigest: words[externalIDDigestWord]},
 		diversion: diversion{payer: block.AccountID(words[divertedPayerWord]), isReturnable: words[returnableWord] != 0},
 	}
@@ -88,6 +93,7 @@ func (s *State) storeHold(record []byte, content hold) {
 		payerWord: uint64(content.key.From), payeeWord: uint64(content.to), amountWord: content.amount,
 		expiryWord: uint64(content.expiresAt), nextFreeSlotWord: content.nextFreeSlot, referenceDigestWord: content.referenceDigest,
 		dailySerialWord: content.counted[0], monthlySerialWord: content.counted[1],
+		dailyUncountedWord: content.uncounted[0], monthlyUncountedWord: content.uncounted[1],
 		holdCodeWord: uint64(content.labels.code), externalIDDigestWord: content.labels.externalIDDigest,
 		divertedPayerWord: uint64(content.payer), returnableWord: selectBit(content.isReturnable, 1),
 		firstGroupHashWord: binary.LittleEndian.Uint64(content.groupHash[:]), secondGroupHashWord: binary.LittleEndian.Uint64(content.groupHash[8:]),

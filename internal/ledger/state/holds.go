@@ -99,54 +99,6 @@ func (s *State) fillSlot(opened hold) uint64 {
 	return slot
 }
 
-// endHold runs a capture, void or expiry of a hold of the account at index.
-func (s *State) endHold(operation *block.Operation, index uint64, resolved *block.Resolved) (block.Result, error) {
-	slot := operation.Details.Resolved.HoldSlot
-	target, err := s.readClaimedHold(operation.Details.Target, slot)
-	if err != nil {
-		return 0, err
-	}
-	resolved.HoldSlot = slot
-	switch hasExpired := s.hasExpired(target.expiresAt); {
-	case operation.Kind == block.KindExpireHold:
-		if !hasExpired {
-			return 0, fmt.Errorf("hold in slot %d with expiry %d has not expired at %d", slot, target.expiresAt, s.timestamp)
-		}
-	case slot == 0 || hasExpired:
-		return block.ResultHoldNotOpen, nil
-	}
-	var payer accountUpdate
-	s.loadAccount(index, &payer)
-	payer.Held -= target.amount
-	var captured uint64
-	if operation.Kind == block.KindCapture {
-		switch captured = cmp.Or(operation.Amount, target.amount); {
-		case payer.IsFrozen():
-			return block.ResultFrozen, nil
-		case captured > target.amount:
-			return block.ResultExceedsHold, nil
-		}
-	}
-	payer.releaseDebit(target.counted, target.amount-captured)
-	if !s.debitAccount(&payer, captured) {
-		return block.ResultExceedsDebtLimit, nil
-	}
-	resolved.Account, resolved.HoldAmount = target.to, target.amount
-	if s.freeSlot(slot, target); s.isLinking {
-		s.undoSteps = append(s.undoSteps, func() { s.fillSlot(target) })
-	}
-	if captured == 0 {
-		return block.ResultOK, nil
-	}
-	if s.settings.Format >= block.Format3 {
-		resolved.SendsTarget = true
-		if err := target.resolveReference(operation, resolved); err != nil {
-			return 0, err
-		}
-	}
-	return block.ResultOK, s.payOut(operation, target.to, captured)
-}
-
 // resolveReference checks and records the leader's claim of the hold's reference, and then its labels.
 func (h hold) resolveReference(operation *block.Operation, resolved *block.Resolved) error {
 	reference := operation.Details.Resolved.HoldReference
@@ -157,9 +109,9 @@ func (h hold) resolveReference(operation *block.Operation, resolved *block.Resol
 	return h.resolveLabels(operation, resolved)
 }
 
-// describeOpenHold records the hold that a rejected capture or void leaves open, so that the hold's payee sees the rejection.
+// describeOpenHold records the hold that a rejected operation leaves open, so that the hold's payee sees the rejection.
 func (s *State) describeOpenHold(rejected *block.Operation, resolved *block.Resolved) error {
-	if s.settings.Format < block.Format4 || rejected.Kind != block.KindCapture && rejected.Kind != block.KindVoid {
+	if s.settings.Format < block.Format4 || !rejected.Kind.UsesHold() {
 		return nil
 	}
 	slot := rejected.Details.Resolved.HoldSlot

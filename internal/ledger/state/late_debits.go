@@ -28,8 +28,8 @@ func (p *OrderedPeriod) AddBlock(orderingTime block.Timestamp, body *block.Body)
 		return
 	}
 	for index := range body.Operations {
-		if operation := &body.Operations[index]; operation.Result == block.ResultOK && isSubjectToLimits(operation) {
-			p.AddLateDebit(operation.From, operation.Amount)
+		if operation := &body.Operations[index]; operation.Result == block.ResultOK && isSubjectToLimits(operation) && operation.GetSpentAmount() != 0 {
+			p.AddLateDebit(operation.From, operation.GetSpentAmount())
 		}
 	}
 }

@@ -9,8 +9,7 @@ func (b *Builder) DependsOnTimeUntil(group []block.Operation, latest block.Times
 	dependsOnDay := b.DependsOnDay(group, latest)
 	for index := range group {
 		operation, details := &group[index], group[index].GetDetails()
-		endsHold := operation.Kind == block.KindCapture || operation.Kind == block.KindVoid
-		if isUncertain(details.ExpiresAt) || endsHold && isUncertain(b.findHold(details.Target).expiresAt) ||
+		if isUncertain(details.ExpiresAt) || operation.Kind.UsesHold() && isUncertain(b.findHold(details.Target).expiresAt) ||
 			dependsOnDay && b.dependsOnCounters(group, index) {
 			return true
 		}

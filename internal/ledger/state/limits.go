@@ -168,15 +168,6 @@ func (s *State) markCounters(payer *accountUpdate) (counted CounterSerials) {
 	return counted
 }
 
-// releaseDebit gives the unused amount of a hold back to those counters that still have it.
-func (a *Account) releaseDebit(counted CounterSerials, amount uint64) {
-	for kind, serial := range counted {
-		if serial != 0 && serial == a.Serials[kind] {
-			a.Counters[kind].Sum -= amount
-		}
-	}
-}
-
 // changeLimits runs a KindSetLimits. A removal that leaves the account without a limit of that kind clears its counter, so
 // that a later limit counts from when it is set.
 func (s *State) changeLimits(account *accountUpdate, details *block.Details) {

@@ -96,7 +96,7 @@ func (b *Builder) runOnFork(fork *State, group []block.Operation) Rejection {
 		return Rejection{}
 	}
 	outcomes, err := fork.executeGroup(group, func(member *block.Operation) {
-		if !member.Kind.EndsHold() && !member.Kind.ResolvesDiversion() {
+		if !member.Kind.NamesHold() && !member.Kind.ResolvesDiversion() {
 			return
 		}
 		member.Details = new(*member.Details)

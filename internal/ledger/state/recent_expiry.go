@@ -2,7 +2,7 @@ package state
 
 import "github.com/pollard-pay/pollard/internal/ledger/block"
 
-// DependsOnExpiryAfter reports whether the operation or the linked group could be rejected in the open block only because
+// DependsOnExpiryAfter reports whether the operation or the linked group could be rejected, or pay less, in the open block only because
 // of an expiry after cutoff: its own, its hold's, or that of a hold which still reserves the payer's money or limit. For the
 // last kind it may also report a hold of another payer.
 func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Timestamp) bool {
@@ -13,13 +13,12 @@ func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Tim
 	needsHeldMoney := false
 	for index := range group {
 		operation, details := &group[index], group[index].GetDetails()
-		endsHold := operation.Kind == block.KindCapture || operation.Kind == block.KindVoid
-		if isRecent(details.ExpiresAt) || endsHold && isRecent(b.findHold(details.Target).expiresAt) {
+		if isRecent(details.ExpiresAt) || operation.Kind.UsesHold() && isRecent(b.findHold(details.Target).expiresAt) {
 			return true
 		}
-		if operation.Kind.HasPayer() && !endsHold && !b.state.hasExpired(details.ExpiresAt) {
+		if operation.Kind.HasPayer() && (operation.SpendsFunds() || !operation.Kind.UsesHold()) && !b.state.hasExpired(details.ExpiresAt) {
 			payer := b.getPayer(operation)
-			needsHeldMoney = needsHeldMoney || payer.Held > 0 && operation.Amount <= payer.getSpendable()+payer.Held
+			needsHeldMoney = needsHeldMoney || payer.Held > 0 && (details.UpTo || b.computeNeededAmount(group, index) <= payer.getSpendable()+payer.Held)
 			if b.dependsOnCounters(group, index) && b.hasExpiredCountedHold(operation.From, &payer) {
 				return true
 			}
@@ -35,7 +34,7 @@ func (b *Builder) hasExpiredCountedHold(id block.AccountID, payer *Account) bool
 	for index := 0; queue.hasExpiryBy(b.state.timestamp) && index < len(queue.entries); index++ {
 		if entry := &queue.entries[index]; b.state.hasExpired(entry.at) {
 			released, open := *payer, b.findHold(entry.key)
-			if released.releaseDebit(open.counted, open.amount); released != *payer {
+			if open.releaseAmount(&released, open.amount); released != *payer {
 				return true
 			}
 		}

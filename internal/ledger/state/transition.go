@@ -144,10 +144,10 @@ func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err e
 	return cmp.Or(s.describeOpenHold(operation, &actual.resolved), s.returnEscrow(operation, &actual.resolved))
 }
 
-// copyAsOfHeight records the leader's input for a rejected operation.
-func (s *State) copyAsOfHeight(rejected *block.Operation, resolved *block.Resolved) {
+// copyAsOfHeight records the leader's input for an operation that is rejected or has a shortfall.
+func (s *State) copyAsOfHeight(operation *block.Operation, resolved *block.Resolved) {
 	if s.settings.Format >= block.Format5 {
-		resolved.AsOfHeight = rejected.GetDetails().Resolved.AsOfHeight
+		resolved.AsOfHeight = operation.GetDetails().Resolved.AsOfHeight
 	}
 }
 
@@ -189,8 +189,8 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 	switch operation.Kind {
 	case block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund:
 		return s.executeDebit(operation, index, resolved)
-	case block.KindCapture, block.KindVoid, block.KindExpireHold:
-		return s.endHold(operation, index, resolved)
+	case block.KindCapture, block.KindVoid, block.KindExpireHold, block.KindAdjustHold:
+		return s.changeHold(operation, index, resolved)
 	case block.KindFreeze, block.KindUnfreeze, block.KindSetLimits, block.KindSetCode, block.KindCloseAccount:
 		return s.controlAccount(operation, index), nil
 	case block.KindReleaseOverflow, block.KindReturnOverflow:
@@ -253,14 +253,19 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 			return block.ResultExceedsPayment, nil
 		}
 	}
-	isForced := operation.GetDetails().Force
-	if isForced && s.isExcessRepayment(operation) {
+	amount, isForced := operation.Amount, false
+	if details := operation.Details; details != nil {
+		if isForced = details.Force; details.UpTo {
+			amount = s.limitToAvailable(operation, index, resolved)
+		}
+	}
+	if isForced && s.isExcessRepayment(operation, amount) {
 		return block.ResultExcessRepayment, nil
 	}
 	var payer accountUpdate
 	s.loadAccount(index, &payer)
 	if !isForced {
-		if result := s.authorizeDebit(&payer, operation); result != block.ResultOK {
+		if result := s.authorizeDebit(&payer, operation.From, amount); result != block.ResultOK {
 			return result, nil
 		}
 	}
@@ -270,7 +275,10 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 		s.storeAccount(&payer)
 		return block.ResultOK, s.openHold(operation, counted, resolved)
 	}
-	if !s.debitAccount(&payer, operation.Amount) {
+	if amount == 0 {
+		return block.ResultOK, nil
+	}
+	if !s.debitAccount(&payer, amount) {
 		return block.ResultExceedsDebtLimit, nil
 	}
 	if operation.GetStage() == block.StageEscrow {
@@ -279,11 +287,11 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	}
 	resolved.SendsTarget = operation.Kind == block.KindRefund && s.settings.Format >= block.Format3
 	resolved.IsForced = isForced && s.settings.Format >= block.Format5
-	return block.ResultOK, s.payOut(operation, operation.To, operation.Amount)
+	return block.ResultOK, s.payOut(operation, operation.To, amount)
 }
 
-// isExcessRepayment reports whether the forced operation pays a closed account of this shard more than it owes.
-func (s *State) isExcessRepayment(operation *block.Operation) bool {
+// isExcessRepayment reports whether the forced operation, with amount, pays a closed account of this shard more than it owes.
+func (s *State) isExcessRepayment(operation *block.Operation, amount uint64) bool {
 	if s.settings.Format < block.Format5 || operation.To.Shard(s.shardCount) != s.shard {
 		return false
 	}
@@ -294,20 +302,20 @@ func (s *State) isExcessRepayment(operation *block.Operation) bool {
 	}
 	var payee accountUpdate
 	s.loadAccount(index, &payee)
-	return payee.Closed && operation.Amount > payee.Overdrawn
+	return payee.Closed && amount > payee.Overdrawn
 }
 
-// authorizeDebit applies the rules that Force skips, and counts the operation against the payer's limits.
-func (s *State) authorizeDebit(payer *accountUpdate, operation *block.Operation) block.Result {
+// authorizeDebit applies the rules that Force skips, and counts amount against the limits of payer, whose ID is id.
+func (s *State) authorizeDebit(payer *accountUpdate, id block.AccountID, amount uint64) block.Result {
 	switch {
 	case payer.Closed:
 		return block.ResultAccountClosed
 	case payer.IsFrozen():
 		return block.ResultFrozen
-	case operation.Amount > payer.getSpendable():
+	case amount > payer.getSpendable():
 		return block.ResultInsufficientFunds
 	}
-	return s.countDebit(payer, operation.From, operation.Amount)
+	return s.countDebit(payer, id, amount)
 }
 
 // debitAccount subtracts amount and stores payer, unless that takes the shard's debt above its limit.
@@ -339,7 +347,7 @@ func (s *State) payAccount(operation *block.Operation, to block.AccountID, amoun
 	if to.Shard(s.shardCount) != s.shard {
 		return nil
 	}
-	excess, err := s.creditAccount(to, amount, operation.Details != nil && operation.Details.Force)
+	excess, err := s.creditAccount(to, amount, operation.SkipsIncomingLimits())
 	if excess == 0 {
 		return err
 	}

@@ -97,7 +97,7 @@ func (c *modelComparison) drawOperation(isFirst bool) (wallet.Operation, block.O
 	request, details := wallet.Operation{Key: c.drawKey(0)}, new(block.Details)
 	request.Legs[0] = c.drawLeg(request.From)
 	kind := block.KindTransfer
-	switch choice := c.random.IntN(14); {
+	switch choice := c.random.IntN(17); {
 	case choice == 0:
 		request.Kind, request.Code, request.Legs[0] = wallet.SetCode, c.random.IntN(modelCodeCount), wallet.Leg{}
 		kind, details.AccountCode = block.KindSetCode, uint16(request.Code)
@@ -111,7 +111,12 @@ func (c *modelComparison) drawOperation(isFirst bool) (wallet.Operation, block.O
 		request.From, request.Kind, kind, details.Target = request.Target.From, wallet.Capture, block.KindCapture, convertKey(request.Target)
 		if request.Amount == 0 {
 			request.Kind, kind = wallet.Void, block.KindVoid
+		} else if c.random.IntN(2) == 0 {
+			request.KeepOpen, details.KeepOpen = true, true
 		}
+	case choice >= 14 && len(c.holds) > 0:
+		request.Target, request.Amount, request.Legs[0] = drawRecent(c.random, c.holds), 1+c.random.IntN(9), wallet.Leg{}
+		request.From, request.Kind, kind, details.Target = request.Target.From, wallet.AdjustHold, block.KindAdjustHold, convertKey(request.Target)
 	case choice <= 9 && len(c.payments) > 0:
 		kind = c.completeRepayment(&request, details, c.random.IntN(3), isFirst)
 	case choice == 10:
@@ -291,6 +296,7 @@ func TestShardAgreesWithTheWalletModel(t *testing.T) {
 	}
 	for kind, results := range map[block.Kind][]block.Result{
 		block.KindHold: {block.ResultExceedsDebitLimit}, block.KindCapture: {block.ResultOK}, block.KindRefund: {block.ResultOK, block.ResultExceedsPayment},
+		block.KindAdjustHold:      {block.ResultOK, block.ResultExceedsDebitLimit, block.ResultInsufficientFunds, block.ResultLinkedOperationFailed},
 		block.KindReleaseOverflow: {block.ResultOK, block.ResultExceedsCreditLimit}, block.KindReturnOverflow: {block.ResultOK}, block.KindSplit: {block.ResultLinkedOperationFailed},
 	} {
 		for _, result := range results {

@@ -239,7 +239,7 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 	switch {
 	case isTreasury && !forward.Admin:
 		return verdict{CauseTreasury, operation.From}
-	case !isTreasury && forward.TreasuryOnly && operation.Kind <= block.KindCancel && !details.Force:
+	case !isTreasury && forward.TreasuryOnly && (operation.Kind <= block.KindCancel || operation.Kind == block.KindAdjustHold) && !details.Force:
 		return verdict{CauseTreasuryOnly, operation.From}
 	case operation.Kind == block.KindReserveReference && operation.To != 0 && !a.env.View.HasAccount(operation.To):
 		return verdict{CauseUnknownAccount, operation.To}
@@ -254,6 +254,9 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 func (a *admission) checkPayees(forward *Forward, index int) verdict {
 	operation := &forward.Operations[index]
 	details := operation.GetDetails()
+	if operation.Kind == block.KindAdjustHold && a.builder.GetIncrease(operation) > 0 {
+		return a.checkPayee(a.builder.GetHoldPayee(details.Target), false)
+	}
 	// A hold's payee is paid even if it has been closed since.
 	var holdPayee block.AccountID
 	if operation.Kind == block.KindCapture {

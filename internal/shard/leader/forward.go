@@ -82,6 +82,8 @@ type call struct {
 	heldCount int
 	reads     []*Read
 	isExpired bool
+	// sweepSample is the last one that an operation has needed, or nil.
+	sweepSample *sweepSample
 
 	// After a refusal for which receipt.Receipt.BlocksPayer holds, the later operations of the same payer are refused too.
 	// cause applies to every payer.

@@ -42,11 +42,14 @@ func (w *orderingWaits) findLock(operations []block.Operation, waiting *request)
 }
 
 // resolveRejectionHeight sets the AsOfHeight of operations, which are one operation or a linked group, if the open block will
-// reject them for a cause that another shard could remove. It returns them with needsExecution, or else what they lack.
+// reject them for a cause that another shard could remove, or give one a shortfall. It returns them with needsExecution, or else what they lack.
 // It modifies neither the operations that it is given nor their details.
 func (e *executor) resolveRejectionHeight(current *call, operations []block.Operation) ([]block.Operation, progress) {
 	rejection := e.sealer.builder.PredictRejection(operations)
 	e.env.chargeWork(predictionWork * len(operations))
+	if rejection.Result == block.ResultOK {
+		return e.resolveShortfallHeight(current, operations)
+	}
 	if !rejection.Result.DependsOnOtherShards() {
 		return operations, needsExecution
 	}
@@ -59,13 +62,17 @@ func (e *executor) resolveRejectionHeight(current *call, operations []block.Oper
 			return nil, result
 		}
 	}
+	return copyWithAsOfHeight(operations, height), needsExecution
+}
+
+func copyWithAsOfHeight(operations []block.Operation, height block.Height) []block.Operation {
 	operations = slices.Clone(operations)
 	for index := range operations {
 		details := *operations[index].GetDetails()
 		details.Resolved.AsOfHeight = block.NewOptionalHeight(height)
 		operations[index].Details = &details
 	}
-	return operations, needsExecution
+	return operations
 }
 
 // checkOrderedState returns needsExecution and the height of an ordered state that rejects operations as the open block does, or
@@ -90,14 +97,20 @@ func (e *executor) checkOrderedState(current *call, operations []block.Operation
 		return 0, needsCaughtUpStore
 	case isRejected:
 		return height, needsExecution
-	case e.sealer.hasUnconsumedSegment(height) && (e.sealer.consumeInboxThrough(height, e.admission.weightLimit) || e.env.budget <= 0):
+	case e.consumeNewCredits(height):
 		return 0, needsBudget
 	}
 	height, hasShortfall := funds.findShortfall(current.sequence, operations[0].Amount)
-	if hasShortfall && len(operations) == 1 && expected.Result == block.ResultInsufficientFunds {
+	if hasShortfall && len(operations) == 1 && operations[0].Kind != block.KindAdjustHold && expected.Result == block.ResultInsufficientFunds {
 		return height, needsExecution
 	}
 	return 0, needsOrdering
+}
+
+// consumeNewCredits consumes the segments up to height, and reports whether a decision must therefore be repeated. It is false if there
+// are none, or the backlog is full.
+func (e *executor) consumeNewCredits(height block.Height) bool {
+	return e.sealer.hasUnconsumedSegment(height) && (e.sealer.consumeInboxThrough(height, e.admission.weightLimit) || e.env.budget <= 0)
 }
 
 // awaitOrdering suspends waiting for needsOrdering, needsCaughtUpStore or needsPayerLock.

@@ -80,8 +80,12 @@ func TestHoldPagesListEachOpenHoldOnce(t *testing.T) {
 				open[operation.Key()] = &wire.OpenHold{
 					Id: operation.ID[:], To: uint64(operation.To), Amount: operation.Amount, ExpiresAt: uint64(details.ExpiresAt), Reference: operation.Reference,
 				}
-			} else if operation.Result == block.ResultOK && operation.Kind.EndsHold() {
+			} else if operation.HasEndedHold() {
 				delete(open, details.Target)
+			} else if operation.Result == block.ResultOK && operation.Kind == block.KindAdjustHold {
+				open[details.Target].Amount = operation.Amount
+			} else if operation.Result == block.ResultOK && details.KeepOpen {
+				open[details.Target].Amount -= operation.Amount
 			}
 		}
 	}

@@ -90,7 +90,7 @@ func findOutcomes(source *store.Store, shard block.ShardID, items []lookupItem) 
 			outcome.receipt = newOrderedReceipt(shard, record)
 			outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = ending.HoldEnding, ending.HoldEndingHeight
 			outcome.isHold = record.Operation.Kind == block.KindHold && outcome.receipt.Status == receipt.StatusFinal
-		} else if record.Operation != nil && record.Operation.Kind.EndsHold() {
+		} else if record.Operation != nil && record.Operation.HasEndedHold() {
 			outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = record.Operation.Kind, record.Height
 		}
 	})

@@ -19,6 +19,7 @@ import (
 // UUIDv7 selects a range of that tree, which has only the blocks of that moment. So a plain transfer needs no entry
 // of its own. All else is a term, which the history tree lists once per block under a hash of it and the account:
 // a reference, an external ID and a diverted payment's ID on both sides, and for the payee an ID of another version and a capture's hold.
+// The payer finds the capture that ended a hold in the ID tree, and needs that term for the others.
 //
 // Blocks before block.Format3 may lack terms, so a search returns all of the account's blocks among them.
 const (
@@ -90,6 +91,9 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 				payment := operation.NewCredit(to, amount)
 				addPayment(&payment)
 			})
+			if details := operation.GetDetails(); details.KeepOpen && operation.Result == block.ResultOK {
+				addTerm(operation.From, string(details.Target.ID[:]))
+			}
 		}
 	}
 	for _, segment := range body.Segments {

@@ -8,7 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// rejectionChecker checks, in global order, what leaders have recorded in rejections and execution cannot check.
+// rejectionChecker checks, in global order, what leaders have recorded in rejections and shortfalls, and execution cannot check.
 type rejectionChecker struct {
 	// accountCounts has each shard's count of each asset at the genesis, and after each block that changed it. It is thus smaller than
 	// the state.
@@ -37,6 +37,8 @@ func (c *rejectionChecker) checkBlock(ordered *orderedBlock) error {
 		switch payee := resolved.UnknownPayee; {
 		case isRecorded && asOfHeight >= ordered.entry.Height:
 			return fmt.Errorf("operation %s from %d is rejected as of height %d, which is not below its block's", rejected.ID, rejected.From, asOfHeight)
+		case !isRecorded && rejected.Result == block.ResultOK:
+			return fmt.Errorf("operation %s from %d has a shortfall without a height", rejected.ID, rejected.From)
 		case payee != 0 && (!isRecorded || c.hasAccountAt(payee, asOfHeight)):
 			return fmt.Errorf("operation %s from %d is rejected for the unknown payee %d, without a height that lacks that account", rejected.ID, rejected.From, payee)
 		}

@@ -43,8 +43,11 @@ func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
 	ordered.consumed, ordered.outbox = replayed.Body.Segments, replayed.Outbox
 	for index := range replayed.Body.Operations {
 		s.operationCount++
-		if operation := &replayed.Body.Operations[index]; operation.Result != block.ResultOK {
+		operation := &replayed.Body.Operations[index]
+		if operation.Result != block.ResultOK {
 			s.rejectionCount++
+		}
+		if operation.Result != block.ResultOK || operation.GetPaidAmount() < operation.Amount {
 			ordered.rejections = append(ordered.rejections, new(*operation))
 		}
 	}
