@@ -20,7 +20,7 @@ func TestRejectedCaptureHasTheDetailsOfAnOpenHold(t *testing.T) {
 		c := &checker{record: record, model: newModel(record), outcomes: map[operationKey]*api.TransferEvent{
 			key: {Status: api.Status_STATUS_FINAL, Height: test.holdHeight, Transfer: hold},
 		}}
-		c.model.holdEndings[key] = &api.TransferEvent{Height: test.endingHeight}
+		c.model.holds[key] = &modelHold{request: hold, changes: []holdChange{{c.outcomes[key], 5}, {&api.TransferEvent{Height: test.endingHeight}, 0}}}
 		for _, transfer := range []*api.Transfer{request, detailed, wrongPayee} {
 			event := &api.TransferEvent{Status: api.Status_STATUS_REJECTED, Height: height, Transfer: transfer}
 			if actual := c.matchesEvent(request, event); actual != (transfer == test.expected) {

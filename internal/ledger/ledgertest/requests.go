@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -18,7 +19,8 @@ var (
 	}
 	requestKinds = slices.Concat(linkableKinds, []block.Kind{
 		block.KindCancel, block.KindFreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindCreateAccount,
-		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference, block.KindSetCode, block.KindReleaseOverflow, block.KindReturnOverflow,
+		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference, block.KindSetCode,
+		block.KindReleaseOverflow, block.KindReleaseOverflow, block.KindReturnOverflow,
 	})
 )
 
@@ -52,6 +54,16 @@ func (g *requestGenerator) drawPayee(from block.AccountID) block.AccountID {
 		return to
 	}
 	return from%AccountCount + 1
+}
+
+// findClosedNeighbor returns the highest other closed account with the shard and the asset of from, or 0.
+func (g *requestGenerator) findClosedNeighbor(from block.AccountID) (found block.AccountID) {
+	for id, account := range g.model.accounts {
+		if account.Closed && id != from && id.Shard(ShardCount) == from.Shard(ShardCount) && account.Asset == g.model.accounts[from].Asset {
+			found = max(found, id)
+		}
+	}
+	return found
 }
 
 func (g *requestGenerator) drawAmount() uint64 { return uint64(1 + g.draw(OpeningBalance/2)) }
@@ -100,6 +112,9 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 			g.holdKeys[shard] = append(g.holdKeys[shard], request.Key())
 		} else {
 			details.Force = g.draw(3) == 1
+			if details.Force && g.draw(4) == 1 {
+				request.To = cmp.Or(g.findClosedNeighbor(request.From), request.To)
+			}
 			if g.model.format >= block.Format5 && g.draw(3) == 1 {
 				details.UpTo, request.Amount = true, 3*request.Amount
 			}

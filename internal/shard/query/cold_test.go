@@ -13,7 +13,7 @@ import (
 
 func TestOnlyStatementsThatReachColdBlocksNeedTheLocation(t *testing.T) {
 	const shard = 1
-	f := newFixture(t, 280)
+	f := newFixture(t, 400)
 	coldEntry, _, err := f.stores[shard].WithContext(t.Context()).ReadBlock(f.stores[shard].GetColdNumber())
 	requireNoError(t, err)
 	coldHeight := coldEntry.Height
