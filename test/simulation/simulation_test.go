@@ -62,6 +62,8 @@ func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)
 	}
 	// Every third seed has a history location, with one of three retentions.
 	s.hasLocation, s.localRetention = seed%3 == 0, []time.Duration{time.Hour, 0, 3 * time.Second}[seed/3%3]
+	// In every second seed, a new replica gets the state first however short the history is.
+	s.shardTuning.Store.StateFirstBytes = int64(1 - seed%2)
 	for _, override := range overrides {
 		override(&s.parameters)
 	}

@@ -128,12 +128,14 @@ func checkShards(shards []*pollardv1.ShardStatus) error {
 	unready := &unreadyShardsError{shardCount: len(shards)}
 	for _, shard := range shards {
 		if slices.ContainsFunc(shard.GetReplicas(), (*pollardv1.ReplicaStatus).GetLeading) &&
-			!slices.ContainsFunc(shard.GetReplicas(), func(replica *pollardv1.ReplicaStatus) bool { return replica.GetState() != wire.ReplicaReady }) {
+			!slices.ContainsFunc(shard.GetReplicas(), func(replica *pollardv1.ReplicaStatus) bool {
+				return replica.GetState() != wire.ReplicaReady && replica.GetState() != wire.ReplicaCopyingHistory
+			}) {
 			unready.readyCount++
 			continue
 		}
 		for _, replica := range shard.GetReplicas() {
-			if !slices.Contains([]string{wire.ReplicaReady, wire.ReplicaCatchingUp, wire.ReplicaRepairing}, replica.GetState()) {
+			if !slices.Contains([]string{wire.ReplicaReady, wire.ReplicaCopyingHistory, wire.ReplicaCatchingUp, wire.ReplicaRepairing}, replica.GetState()) {
 				return fmt.Errorf("shard %d on %s is %s", shard.GetShard(), replica.GetNode(), replica.GetState())
 			}
 			unready.progress += fmt.Sprintln(shard.GetShard(), replica.GetState(), replica.GetNumber())

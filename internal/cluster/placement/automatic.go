@@ -17,15 +17,20 @@ const MaxAutomaticMoves = 4
 func IsAutomatic(current *wire.Placement) bool { return current.GetAutomaticVersion() != 0 }
 
 // StepAutomaticMoves modifies config, a copy of the current configuration, by one step towards placements without absent nodes. It
-// moves no other replica. survey may be nil, and the nodes in excluded get no further replica.
+// moves no other replica, and releases the history holders that are no longer needed. survey may be nil, and the nodes in excluded get no further replica.
 func StepAutomaticMoves(config *wire.Config, survey *Survey, excluded []string) {
 	moveCount := 0
 	for shard, current := range config.GetPlacements() {
+		isSurveyed := survey != nil && proto.Equal(current, survey.config.GetPlacements()[shard])
+		if isSurveyed && HasHistoryHolders(current) {
+			observed := &survey.observations[shard]
+			updateHistoryHolders(config, current, nil, func(node string) bool { return !observed.hasReachedTip(node) }, observed)
+		}
 		switch {
 		case !IsAutomatic(current):
 		case isCopying(current) && !chain.IsAbsent(config, current.GetOutgoing()):
 			endMove(current) // The node has returned, and keeps its replica.
-		case survey != nil && proto.Equal(current, survey.config.GetPlacements()[shard]):
+		case isSurveyed:
 			advanceMove(config, shard, &survey.observations[shard], excluded)
 		}
 		if current = config.GetPlacements()[shard]; IsAutomatic(current) && !isRepairing(current) {
@@ -59,7 +64,7 @@ func tryStartAutomaticMove(config *wire.Config, shard int, excluded []string) bo
 			continue
 		}
 		if incoming := chooseSuccessor(config, shard, current.GetReplicas(), outgoing, excluded); incoming != "" {
-			config.Placements[shard] = newMove(current.GetReplicas(), outgoing, incoming)
+			config.Placements[shard] = newMove(current, outgoing, incoming)
 			return true
 		}
 	}

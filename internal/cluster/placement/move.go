@@ -13,7 +13,7 @@ import (
 //  1. Copy. The new node is the only learner. The outgoing replica is the least preferred leader.
 //  2. Swap, once the learner has reached the tip and the outgoing replica does not lead. The outgoing node
 //     is now the only learner, because blocks sealed before the swap may count it in their majority.
-//  3. Drop, once those blocks are ordered and the replicas have applied them.
+//  3. Drop, once those blocks are ordered and the replicas have applied them. The outgoing node may stay as a history holder.
 //
 // So a move never reduces the number of copies of an ordered block below a majority of the replicas. A node counts as having
 // reached the tip only if it has also applied the configuration that began the phase.
@@ -26,8 +26,11 @@ func isCopying(placement *wire.Placement) bool {
 }
 
 // newMove returns phase 1 of a move.
-func newMove(replicas []string, outgoing, incoming string) *wire.Placement {
-	return &wire.Placement{Replicas: append(removeNode(replicas, outgoing), outgoing), Learners: []string{incoming}, Outgoing: outgoing}
+func newMove(current *wire.Placement, outgoing, incoming string) *wire.Placement {
+	return &wire.Placement{
+		Replicas: append(removeNode(current.GetReplicas(), outgoing), outgoing), Learners: []string{incoming}, Outgoing: outgoing,
+		HistoryHolders: current.GetHistoryHolders(),
+	}
 }
 
 // listReplicasAfterMove returns the replicas that the placement has once its move, if any, is complete.
@@ -105,6 +108,7 @@ func tryDrop(config *wire.Config, placement *wire.Placement, observed *observati
 			return observed.describeLag(node)
 		}
 	}
+	updateHistoryHolders(config, placement, placement.GetLearners(), isLagging, observed)
 	endMove(placement)
 	return ""
 }

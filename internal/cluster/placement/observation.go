@@ -72,7 +72,7 @@ func (s *Survey) hasLaggingHost() bool {
 		for node, report := range observed.reports {
 			// A leader reports the version of its oldest unsaved block, which a backlog can hold for longer than the polls last.
 			isCurrent := observed.hasReachedTip(node) || report.GetLeading() && observed.hasTipBlock(node)
-			if IsMoving(current) && report.GetState() == wire.ReplicaReady && !isCurrent {
+			if (IsMoving(current) || HasHistoryHolders(current)) && report.IsCurrent() && !isCurrent {
 				return true
 			}
 		}
@@ -85,7 +85,7 @@ func (o *observation) hasReachedTip(node string) bool {
 }
 
 func (o *observation) hasTipBlock(node string) bool {
-	return o.reports[node].GetState() == wire.ReplicaReady && o.reports[node].GetNumber() >= uint64(o.tip.Number)
+	return o.reports[node].IsCurrent() && o.reports[node].GetNumber() >= uint64(o.tip.Number)
 }
 
 func (o *observation) describeLag(node string) string {

@@ -13,7 +13,7 @@ import (
 const MaxCopiesPerNode = 8
 
 // PlanMoves starts moves towards balanced placements, and returns the number of moves that are in progress
-// or yet to start. When that is 0, it has also balanced the preferred leaders.
+// or yet to start, or whose history holders remain. When that is 0, it has also balanced the preferred leaders.
 func PlanMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount int, err error) {
 	projected, copyCounts := make([]*wire.Placement, len(config.GetPlacements())), map[string]int{}
 	for shard, current := range config.GetPlacements() {
@@ -22,7 +22,7 @@ func PlanMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount 
 			endMove(current)
 		}
 		projected[shard] = &wire.Placement{Replicas: listReplicasAfterMove(current)}
-		if IsMoving(current) {
+		if IsMoving(current) || HasHistoryHolders(current) {
 			remainingCount++
 		}
 		if isCopying(current) {
@@ -59,7 +59,7 @@ func tryStartMove(config *wire.Config, shard int, target *wire.Placement, incomi
 	removed := subtractNodes(current.GetReplicas(), target.GetReplicas())
 	live := slices.DeleteFunc(slices.Clone(removed), func(node string) bool { return isLeaving(config, node) })
 	for _, outgoing := range append(subtractNodes(removed, live), live...) {
-		move := newMove(current.GetReplicas(), outgoing, incoming)
+		move := newMove(current, outgoing, incoming)
 		config.Placements[shard] = &wire.Placement{Replicas: listReplicasAfterMove(move)}
 		if !mustLeaveLater(config, current, outgoing, leader) && chain.ValidateConfig(config, len(config.Placements)) == nil {
 			config.Placements[shard] = move

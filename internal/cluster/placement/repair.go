@@ -59,7 +59,9 @@ func stepRepair(config *wire.Config, shard int, observed *observation, excluded 
 		}
 		return observed.describeLag(lagging), true
 	}
-	config.Placements[shard] = &wire.Placement{Replicas: planned}
+	removed := subtractNodes(chain.ListHosts(config, block.ShardID(shard)), planned)
+	config.Placements[shard] = &wire.Placement{Replicas: planned, HistoryHolders: current.GetHistoryHolders()}
+	updateHistoryHolders(config, config.Placements[shard], removed, isLagging, observed)
 	chain.RecordShardRepair(config, block.ShardID(shard), observed.tip.Number)
 	return "", true
 }

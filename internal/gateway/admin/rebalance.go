@@ -72,6 +72,7 @@ func (s *Service) stepRebalance(ctx context.Context, config *wire.Config, last *
 			*last = cachedSurvey{} // A repair can also conflict with a later tip.
 		}
 	}
+	progress.WaitingFor = append(progress.WaitingFor, placement.DescribeHistoryHolders(config)...)
 	remainingCount, err := placement.PlanMoves(config, s.chain.View().Shards)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())

@@ -58,12 +58,15 @@ func (s statusBuilder) addOrderers(health client.Health, orderers []client.Order
 }
 
 func (s statusBuilder) addNodes(reports []*wire.ReplicaReport) {
-	hasReported, leaderCounts, unreadyCounts := map[string]bool{}, map[string]uint32{}, map[string]int{}
+	hasReported, leaderCounts, unreadyCounts, stateOnlyCounts := map[string]bool{}, map[string]uint32{}, map[string]int{}, map[string]int{}
 	for _, report := range reports {
 		hasReported[report.GetNode()] = true
 		// A learner counts in no majority, so the shard can lose a replica while it copies.
-		if shard := report.GetShard(); report.GetState() != wire.ReplicaReady && int(shard) < len(s.view.Shards) &&
-			chain.IsReplica(s.view.Config, block.ShardID(shard), report.GetNode()) {
+		switch shard := report.GetShard(); {
+		case int(shard) >= len(s.view.Shards) || !chain.IsReplica(s.view.Config, block.ShardID(shard), report.GetNode()):
+		case report.GetState() == wire.ReplicaCopyingHistory:
+			stateOnlyCounts[report.GetNode()]++
+		case report.GetState() != wire.ReplicaReady:
 			unreadyCounts[report.GetNode()]++
 		}
 	}
@@ -89,6 +92,9 @@ func (s statusBuilder) addNodes(reports []*wire.ReplicaReport) {
 		}
 		if count := unreadyCounts[name]; count > 0 {
 			s.addProblem("%s is still opening, repairing or catching up %d of its %d replicas", name, count, replicaCount)
+		}
+		if count := stateOnlyCounts[name]; count > 0 {
+			s.addProblem("%s stores new blocks, but is still copying the history of %d of its %d replicas", name, count, replicaCount)
 		}
 	}
 }

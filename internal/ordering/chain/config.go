@@ -149,7 +149,7 @@ func validatePlacements(config *wire.Config, shardCount int) error {
 }
 
 func validatePlacement(placement *wire.Placement, zones map[string]string) error {
-	hosts := slices.Concat(placement.GetReplicas(), placement.GetLearners())
+	hosts := slices.Concat(placement.GetReplicas(), placement.GetLearners(), ListOtherHistoryHolders(placement))
 	for index, name := range hosts {
 		if _, exists := zones[name]; !exists {
 			return fmt.Errorf("node %q is not in the config", name)

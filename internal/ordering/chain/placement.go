@@ -12,12 +12,13 @@ func IsReplica(config *wire.Config, shard block.ShardID, node string) bool {
 	return slices.Contains(config.GetPlacements()[shard].GetReplicas(), node)
 }
 
-// HostsShard reports whether node is a replica or a learner of shard.
+// HostsShard reports whether node is a replica, a learner or a history holder of shard.
 func HostsShard(config *wire.Config, shard block.ShardID, node string) bool {
-	return IsReplica(config, shard, node) || slices.Contains(config.GetPlacements()[shard].GetLearners(), node)
+	placement := config.GetPlacements()[shard]
+	return IsReplica(config, shard, node) || slices.Contains(placement.GetLearners(), node) || slices.Contains(placement.GetHistoryHolders(), node)
 }
 
-// ListHostedShards returns, in ascending order, the shards of which node is a replica or a learner.
+// ListHostedShards returns, in ascending order, the shards that node hosts.
 func ListHostedShards(config *wire.Config, node string) []block.ShardID {
 	var shards []block.ShardID
 	for shard := range block.ShardID(len(config.GetPlacements())) {
@@ -28,10 +29,15 @@ func ListHostedShards(config *wire.Config, node string) []block.ShardID {
 	return shards
 }
 
-// ListHosts returns the replicas of shard and then its learners.
+// ListHosts returns the replicas of shard, then its learners, and then its other history holders.
 func ListHosts(config *wire.Config, shard block.ShardID) []string {
 	placement := config.GetPlacements()[shard]
-	return slices.Concat(placement.GetReplicas(), placement.GetLearners())
+	return slices.Concat(placement.GetReplicas(), placement.GetLearners(), ListOtherHistoryHolders(placement))
+}
+
+// ListOtherHistoryHolders returns the history holders that are neither replicas nor learners.
+func ListOtherHistoryHolders(placement *wire.Placement) []string {
+	return subtractNames(subtractNames(placement.GetHistoryHolders(), placement.GetReplicas()), placement.GetLearners())
 }
 
 // FindNode returns the node with the given name, or nil.

@@ -49,14 +49,31 @@ type chunk struct {
 
 // chunkLimit is one chunk more than extraChunks.
 type chunkLimit struct {
-	extraChunks                float64
-	activeCount, downloadCount int
+	extraChunks    float64
+	activeCount    int
+	downloadCounts [priorityCount]int
 }
+
+// Priority is a download's class for admission. The chunks of admitted downloads take equal turns.
+type Priority int
+
+// The priorities. A download waits for no download of a later one.
+const (
+	Foreground Priority = iota
+	Background
+	priorityCount
+)
 
 func (l *chunkLimit) isReached() bool { return l.activeCount > int(l.extraChunks) }
 
 // countMissingDownloads includes a spare one, which keeps the limit reached while another starts or ends.
-func (l *chunkLimit) countMissingDownloads() int { return int(l.extraChunks) + 2 - l.downloadCount }
+func (l *chunkLimit) countMissingDownloads(priority Priority) int {
+	count := int(l.extraChunks) + 2
+	for _, downloadCount := range l.downloadCounts[:priority+1] {
+		count -= downloadCount
+	}
+	return count
+}
 
 // adjust changes the limit by one chunk per round trip, and raises it only while it is reached.
 func (l *chunkLimit) adjust(isLate bool) {
@@ -72,31 +89,31 @@ func (l *chunkLimit) adjust(isLate bool) {
 //
 // source is a candidate at which this download has failed least often, by failureCounts. Among those it is the first that
 // lacks the most downloads, so each serves in proportion to its speed.
-func (w *Window) TryAdmitDownload(candidates []string, failureCounts map[string]int) (source string, isAdmitted bool) {
+func (w *Window) TryAdmitDownload(priority Priority, candidates []string, failureCounts map[string]int) (source string, isAdmitted bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	source = slices.MinFunc(candidates, func(a, b string) int {
-		return cmp.Or(failureCounts[a]-failureCounts[b], w.getSource(b).countMissingDownloads()-w.getSource(a).countMissingDownloads())
+		return cmp.Or(failureCounts[a]-failureCounts[b], w.getSource(b).countMissingDownloads(priority)-w.getSource(a).countMissingDownloads(priority))
 	})
 	state := w.getSource(source)
-	if isAdmitted = min(state.countMissingDownloads(), w.total.countMissingDownloads()) > 0; isAdmitted {
-		state.downloadCount++
-		w.total.downloadCount++
+	if isAdmitted = min(state.countMissingDownloads(priority), w.total.countMissingDownloads(priority)) > 0; isAdmitted {
+		state.downloadCounts[priority]++
+		w.total.downloadCounts[priority]++
 	}
 	return source, isAdmitted
 }
 
 // FinishDownload ends a download that TryAdmitDownload has admitted. A failure resets the source's limit, which would
 // otherwise keep attracting downloads.
-func (w *Window) FinishDownload(source string, hasFailed bool) {
+func (w *Window) FinishDownload(priority Priority, source string, hasFailed bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	state := w.getSource(source)
 	if hasFailed {
 		state.extraChunks = 0
 	}
-	state.downloadCount--
-	w.total.downloadCount--
+	state.downloadCounts[priority]--
+	w.total.downloadCounts[priority]--
 }
 
 // Start runs request on loop once the window has room for a chunk from source. The chunk counts until finish is called

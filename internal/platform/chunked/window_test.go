@@ -58,7 +58,7 @@ func TestAdmittedDownloadsAreNeverIdleForLong(t *testing.T) {
 	requestChunks = func(count int) {
 		if count == 0 {
 			finishedCount++
-			window.FinishDownload("peer", false)
+			window.FinishDownload(Foreground, "peer", false)
 			return
 		}
 		queueTime := loop.Now()
@@ -73,7 +73,7 @@ func TestAdmittedDownloadsAreNeverIdleForLong(t *testing.T) {
 	}
 	for range downloadCount {
 		eventloop.Repeat(loop, pollInterval, func() bool {
-			if _, isAdmitted := window.TryAdmitDownload([]string{"peer"}, nil); !isAdmitted {
+			if _, isAdmitted := window.TryAdmitDownload(Foreground, []string{"peer"}, nil); !isAdmitted {
 				return true
 			}
 			requestChunks(chunkCount)
@@ -100,7 +100,7 @@ func TestEachSourceFillsItsOwnLink(t *testing.T) {
 	var requestChunks func(source string, count int)
 	requestChunks = func(source string, count int) {
 		if count == 0 {
-			window.FinishDownload(source, false)
+			window.FinishDownload(Foreground, source, false)
 			return
 		}
 		window.Start(loop, source, time.Second, func(finish func(bool)) {
@@ -115,7 +115,7 @@ func TestEachSourceFillsItsOwnLink(t *testing.T) {
 	}
 	for range downloadCount {
 		eventloop.Repeat(loop, pollInterval, func() bool {
-			source, isAdmitted := window.TryAdmitDownload([]string{"slow", "fast"}, nil)
+			source, isAdmitted := window.TryAdmitDownload(Foreground, []string{"slow", "fast"}, nil)
 			if isAdmitted {
 				requestChunks(source, chunkCount)
 			}
@@ -175,11 +175,11 @@ func TestFailedSourceLosesItsPreference(t *testing.T) {
 	candidates := []string{"healthy", "hung"}
 	requireSource := func(failureCounts map[string]int, hasFailed bool, expected string) {
 		t.Helper()
-		source, isAdmitted := window.TryAdmitDownload(candidates, failureCounts)
+		source, isAdmitted := window.TryAdmitDownload(Foreground, candidates, failureCounts)
 		if !isAdmitted || source != expected {
 			t.Fatalf("got source %q and admission %t, expected %q", source, isAdmitted, expected)
 		}
-		window.FinishDownload(source, hasFailed)
+		window.FinishDownload(Foreground, source, hasFailed)
 	}
 	requireSource(map[string]int{"hung": 1}, false, "healthy")
 	requireSource(map[string]int{"hung": 1, "healthy": 2}, false, "hung")

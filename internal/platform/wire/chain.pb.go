@@ -1099,6 +1099,9 @@ type Placement struct {
 	AutomaticVersion uint64 `protobuf:"varint,140,opt,name=automatic_version,json=automaticVersion,proto3" json:"automatic_version,omitempty"`
 	// The replicas and learners that will be the replicas of a shard without a majority. Set only from cluster version 5 on.
 	RepairReplicas []string `protobuf:"bytes,141,rep,name=repair_replicas,json=repairReplicas,proto3" json:"repair_replicas,omitempty"`
+	// Former hosts that keep their copies until a majority of the replicas has the history. They are no part of a move, and may
+	// also be learners or replicas again. Set only from cluster version 5 on.
+	HistoryHolders []string `protobuf:"bytes,142,rep,name=history_holders,json=historyHolders,proto3" json:"history_holders,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1171,6 +1174,13 @@ func (x *Placement) GetAutomaticVersion() uint64 {
 func (x *Placement) GetRepairReplicas() []string {
 	if x != nil {
 		return x.RepairReplicas
+	}
+	return nil
+}
+
+func (x *Placement) GetHistoryHolders() []string {
+	if x != nil {
+		return x.HistoryHolders
 	}
 	return nil
 }
@@ -1899,14 +1909,15 @@ const file_chain_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12#\n" +
-	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\xda\x01\n" +
+	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\x84\x02\n" +
 	"\tPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\x12\x1a\n" +
 	"\boutgoing\x18\x03 \x01(\tR\boutgoing\x12!\n" +
 	"\fswap_version\x18\x04 \x01(\x04R\vswapVersion\x12,\n" +
 	"\x11automatic_version\x18\x8c\x01 \x01(\x04R\x10automaticVersion\x12(\n" +
-	"\x0frepair_replicas\x18\x8d\x01 \x03(\tR\x0erepairReplicas\"\xbf\x01\n" +
+	"\x0frepair_replicas\x18\x8d\x01 \x03(\tR\x0erepairReplicas\x12(\n" +
+	"\x0fhistory_holders\x18\x8e\x01 \x03(\tR\x0ehistoryHolders\"\xbf\x01\n" +
 	"\vTokenConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +

@@ -25,6 +25,13 @@ const (
 	ReplicaOpening    = "opening"
 	ReplicaRepairing  = "repairing"
 	ReplicaCatchingUp = "catching_up"
-	// ReplicaReady means that the store is open, intact and current.
+	// ReplicaCopyingHistory means that the store is open, intact and current, but has only the state and the newest blocks.
+	ReplicaCopyingHistory = "copying_history"
+	// ReplicaReady means that it also has the history.
 	ReplicaReady = "ready"
 )
+
+// IsCurrent reports whether the replica stores each new block, with or without the history.
+func (r *ReplicaReport) IsCurrent() bool {
+	return r.GetState() == ReplicaReady || r.GetState() == ReplicaCopyingHistory
+}

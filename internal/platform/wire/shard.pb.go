@@ -134,9 +134,11 @@ type ReplicaStatus struct {
 	// The header hash of a block that the sender could not get proven or ordered, which no claim should adopt.
 	RefusedHash []byte `protobuf:"bytes,14,opt,name=refused_hash,json=refusedHash,proto3" json:"refused_hash,omitempty"`
 	// The sender's ReplicaReport.problem, while it leads. Set from cluster version 4 on.
-	Problem       string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Unless 0, the sender's store began as a copy of the state after this block, and lacks the history up to it.
+	MissingHistoryNumber uint64 `protobuf:"varint,16,opt,name=missing_history_number,json=missingHistoryNumber,proto3" json:"missing_history_number,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -272,6 +274,13 @@ func (x *ReplicaStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetMissingHistoryNumber() uint64 {
+	if x != nil {
+		return x.MissingHistoryNumber
+	}
+	return 0
 }
 
 // BlockBody carries an encoded body, from the leader or in answer to a request.
@@ -893,9 +902,11 @@ type StoreChunkRequest struct {
 	FileIndex  uint32                 `protobuf:"varint,3,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
 	Offset     int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Unless 0, the chunk was requested before. Once it is sent, the answer has only this number, shard and transfer_id.
-	ProbeNumber   uint64 `protobuf:"varint,5,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbeNumber uint64 `protobuf:"varint,5,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
+	// Whether the answer may be the state snapshot without the history before it. Set from cluster version 5 on.
+	AcceptsStateOnly bool `protobuf:"varint,6,opt,name=accepts_state_only,json=acceptsStateOnly,proto3" json:"accepts_state_only,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreChunkRequest) Reset() {
@@ -961,6 +972,13 @@ func (x *StoreChunkRequest) GetProbeNumber() uint64 {
 		return x.ProbeNumber
 	}
 	return 0
+}
+
+func (x *StoreChunkRequest) GetAcceptsStateOnly() bool {
+	if x != nil {
+		return x.AcceptsStateOnly
+	}
+	return false
 }
 
 // StoreChunk answers a StoreChunkRequest.
@@ -1852,7 +1870,7 @@ type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	// One of "opening", "repairing", "catching_up" and "ready".
+	// One of "opening", "repairing", "catching_up", "copying_history" and "ready".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Whether the replica holds the current epoch and executes operations.
 	Leading bool   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
@@ -1871,6 +1889,8 @@ type ReplicaReport struct {
 	ReachesLeader bool `protobuf:"varint,12,opt,name=reaches_leader,json=reachesLeader,proto3" json:"reaches_leader,omitempty"`
 	// That leader's problem, for a node that receives no report from it.
 	LeaderProblem string `protobuf:"bytes,13,opt,name=leader_problem,json=leaderProblem,proto3" json:"leader_problem,omitempty"`
+	// See ReplicaStatus.
+	MissingHistoryNumber uint64 `protobuf:"varint,14,opt,name=missing_history_number,json=missingHistoryNumber,proto3" json:"missing_history_number,omitempty"`
 	// Set in one report of each node.
 	Storage *StorageReport `protobuf:"bytes,30,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Set on request, if the store is open.
@@ -2000,6 +2020,13 @@ func (x *ReplicaReport) GetLeaderProblem() string {
 		return x.LeaderProblem
 	}
 	return ""
+}
+
+func (x *ReplicaReport) GetMissingHistoryNumber() uint64 {
+	if x != nil {
+		return x.MissingHistoryNumber
+	}
+	return 0
 }
 
 func (x *ReplicaReport) GetStorage() *StorageReport {
@@ -2167,7 +2194,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vecho_micros\x18\x03 \x01(\x03R\n" +
 	"echoMicros\x12%\n" +
 	"\x0elatency_micros\x18\x04 \x01(\x03R\rlatencyMicros\x127\n" +
-	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\xca\x03\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\x80\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2184,7 +2211,8 @@ const file_shard_proto_rawDesc = "" +
 	"\tsuccessor\x18\f \x01(\tR\tsuccessor\x12+\n" +
 	"\x04held\x18\r \x01(\v2\x17.pollard.wire.BlockListR\x04held\x12!\n" +
 	"\frefused_hash\x18\x0e \x01(\fR\vrefusedHash\x12\x18\n" +
-	"\aproblem\x18\x0f \x01(\tR\aproblem\"\x88\x01\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x124\n" +
+	"\x16missing_history_number\x18\x10 \x01(\x04R\x14missingHistoryNumber\"\x88\x01\n" +
 	"\tBlockBody\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x129\n" +
@@ -2224,7 +2252,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"<\n" +
 	"\fBodyArchived\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa4\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd2\x01\n" +
 	"\x11StoreChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2232,7 +2260,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"file_index\x18\x03 \x01(\rR\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
-	"\fprobe_number\x18\x05 \x01(\x04R\vprobeNumber\"\xf2\x02\n" +
+	"\fprobe_number\x18\x05 \x01(\x04R\vprobeNumber\x12,\n" +
+	"\x12accepts_state_only\x18\x06 \x01(\bR\x10acceptsStateOnly\"\xf2\x02\n" +
 	"\n" +
 	"StoreChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
@@ -2315,7 +2344,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"T\n" +
 	"\vReportReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xb8\x04\n" +
+	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xee\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2330,7 +2359,8 @@ const file_shard_proto_rawDesc = "" +
 	" \x01(\tR\aproblem\x12%\n" +
 	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x12%\n" +
 	"\x0ereaches_leader\x18\f \x01(\bR\rreachesLeader\x12%\n" +
-	"\x0eleader_problem\x18\r \x01(\tR\rleaderProblem\x125\n" +
+	"\x0eleader_problem\x18\r \x01(\tR\rleaderProblem\x124\n" +
+	"\x16missing_history_number\x18\x0e \x01(\x04R\x14missingHistoryNumber\x125\n" +
 	"\astorage\x18\x1e \x01(\v2\x1b.pollard.wire.StorageReportR\astorage\x128\n" +
 	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\x120\n" +
 	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\"k\n" +

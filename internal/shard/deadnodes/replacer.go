@@ -175,7 +175,7 @@ func (r *Replacer) maybeStartStep() {
 	}
 	r.isStepping = true
 	config := r.Chain.View().Config
-	if !slices.ContainsFunc(config.GetPlacements(), placement.IsAutomatic) {
+	if !slices.ContainsFunc(config.GetPlacements(), placement.IsAutomatic) && !slices.ContainsFunc(config.GetPlacements(), placement.HasHistoryHolders) {
 		r.proposeStep(nil)
 		return
 	}

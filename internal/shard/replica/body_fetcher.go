@@ -36,7 +36,7 @@ func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes [
 	var sources []string
 	if isRebuilding {
 		sources = f.selectSalvageSource(env)
-	} else if sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first) }); len(sources) == 0 {
+	} else if sources = env.listSources(func(status *wire.ReplicaStatus) bool { return hasBlock(status, first) }); len(sources) == 0 {
 		// A peer that has not committed the block may still have saved its body.
 		sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
 	}
@@ -53,6 +53,11 @@ func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes [
 	f.requestCount++
 	f.source, f.lastNumber, f.progressTick = sources[0], first+block.Number(len(hashes))-1, env.ticks
 	env.Network.Send(f.source, request)
+}
+
+// hasBlock reports whether the store of status has committed block number, and is not a state-only one that lacks it.
+func hasBlock(status *wire.ReplicaStatus, number block.Number) bool {
+	return status.GetMissingHistoryNumber() < uint64(number) && uint64(number) <= status.GetNumber()
 }
 
 // selectSalvageSource asks this replica's own damaged log first, and then each connected peer in turn, damaged or not.

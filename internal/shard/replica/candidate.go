@@ -111,12 +111,14 @@ func (c *candidate) newStatus() *wire.ReplicaStatus {
 	if c.storage.isRebuilding {
 		storeID, tipNumber = 0, 0
 	}
+	// A state-only leader must refuse each operation that the missing history could hold or affect.
+	missingNumber := c.storage.getMissingHistoryNumber()
 	return &wire.ReplicaStatus{
 		Shard: uint32(env.Shard), StoreId: storeID, Epoch: uint64(env.getStatus().Epoch), Number: uint64(tipNumber),
 		Leading: c.tenure.isLeading(), Successor: c.tenure.successor, RefusedHash: c.tenure.refusal.hash, Warm: c.standby.isWarm(),
 		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
-		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.tenure.hasStalledRecently(),
-		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow, Problem: c.problem,
+		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.tenure.hasStalledRecently() || missingNumber > 0,
+		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow, Problem: c.problem, MissingHistoryNumber: uint64(missingNumber),
 	}
 }
 

@@ -208,6 +208,9 @@ func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
 		}
 		c.bodies.progressTick = c.env.ticks
 	}
+	if message.GetRequiresAcknowledgement() {
+		c.repairer.isStoreNew = false
+	}
 	c.cache.add(received)
 	c.storage.saveBody(received.bodyHash, received.body, func() {
 		if message.GetRequiresAcknowledgement() {

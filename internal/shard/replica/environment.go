@@ -25,7 +25,7 @@ type environment struct {
 	inbox       []block.InboxSegment
 	inboxCursor uint64
 
-	// voters and learners follow the placement, and include own. All are as of the last step of the election.
+	// voters and learners follow the placement, and include own. learners include its history holders. All are as of the last step of the election.
 	own              peers.Member
 	voters, learners []peers.Member
 	condition        NodeCondition
@@ -113,6 +113,7 @@ func (e *environment) refreshMembers(status *wire.ReplicaStatus) {
 	}
 	placement := e.view.Config.GetPlacements()[e.Shard]
 	e.voters, e.learners = collect(e.voters[:0], placement.GetReplicas()), collect(e.learners[:0], placement.GetLearners())
+	e.learners = collect(e.learners, chain.ListOtherHistoryHolders(placement))
 }
 
 // listPeers returns the shard's other members.

@@ -40,7 +40,7 @@ func (c *committer) maybeReadExpiredBlocks() bool {
 // is far faster, and a node that has just started is not yet connected to its peers.
 func (c *committer) readLocationIfNoSource() {
 	isAhead := func(member peers.Member) bool {
-		return member.IsConnected && block.Number(member.Status.GetNumber()) > c.storage.tip.Header.Number
+		return member.IsConnected && hasBlock(member.Status, c.storage.tip.Header.Number+1)
 	}
 	isExpired := c.findExpiredSnapshot() != nil
 	switch {

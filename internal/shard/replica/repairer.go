@@ -1,55 +1,39 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
-	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 // repairer replaces a store that is damaged, empty or far behind with a copy of a peer's. The old store acknowledges no
-// body meanwhile, and is replaced only when the copy is complete.
+// body meanwhile, and is replaced only when the copy is complete. A new store may get a state-only copy, which a historyCopier completes.
 type repairer struct {
+	*downloader
 	env     *environment
 	storage *storage
 
-	current *storeCopy
-	timer   detector.ProgressTimer
-	// failureCounts has the copies that each source has failed since the last complete one.
-	failureCounts map[string]int
 	// archivedNumber is a block whose body a peer no longer has.
 	archivedNumber block.Number
 	// isFresh is set from the installation of a copy until the store has caught up.
 	isFresh bool
 	// copyTicks is the duration of the last copy, and locationTick the end of that or of the last read of the location.
 	copyTicks, locationTick int
-	// retryTick is the earliest start of a copy after one has lacked disk space, file descriptors or memory.
-	retryTick int
+	// isStoreNew means that the store was empty when it opened, and has since neither acknowledged a body nor caught up.
+	isStoreNew bool
 }
 
-// storeCopy is one attempt to copy a peer's files.
-type storeCopy struct {
-	source    string
-	startTick int
-	download  *chunked.Download[chunkCursor]
-	// finishChunk returns the current chunk's room in the node's window.
-	finishChunk func(isFull bool)
-	// fileSetID and installer are set by the first chunk.
-	fileSetID uint64
-	installer *store.Installer
-	isWriting bool
-}
-
-type chunkCursor struct {
-	fileIndex uint32
-	offset    int64
+func newRepairer(env *environment, storage *storage) *repairer {
+	r := &repairer{env: env, storage: storage}
+	r.downloader = newDownloader(env, r, chunked.Foreground)
+	return r
 }
 
 func (r *repairer) isCopying() bool { return r.current != nil }
@@ -100,125 +84,63 @@ func (r *repairer) hasBodyAbove(number block.Number) bool {
 	})
 }
 
-// listCopySources returns the connected peers whose store could replace this one.
-func (r *repairer) listCopySources() []string {
+// listCopySources returns the connected peers whose complete store could replace this one.
+func (r *repairer) listCopySources() []string { return r.listSources(false) }
+
+func (r *repairer) listSources(acceptsStateOnly bool) []string {
 	return r.env.listSources(func(status *wire.ReplicaStatus) bool {
-		return status.GetStoreId() != 0 && r.isCoveredBy(block.Number(status.GetNumber()))
+		return status.GetStoreId() != 0 && (acceptsStateOnly || status.GetMissingHistoryNumber() == 0) && r.isCoveredBy(block.Number(status.GetNumber()))
 	})
 }
 
 // maybeStart reports whether it has started a copy, or waits for the node's other copies.
 func (r *repairer) maybeStart() bool {
-	if r.isCopying() || r.storage.isChanging || r.storage.isRebuilding || r.env.ticks < r.retryTick ||
+	if r.isCopying() || r.storage.isChanging || r.storage.isRebuilding || r.storage.isStagingReserved || r.env.ticks < r.retryTick ||
 		disk.IsResourceError(r.storage.damage) || r.storage.store != nil && !r.prefersCopy() {
 		return false
 	}
-	candidates := r.listCopySources()
+	// A state-only store that replaced older blocks would take away a copy of the history.
+	acceptsStateOnly := r.isStoreNew && r.storage.isInService() && chain.GetActiveVersion(r.env.view.Config) >= version.V5
+	candidates := r.listSources(acceptsStateOnly)
 	if len(candidates) == 0 {
 		return false
 	}
-	source, isAdmitted := r.env.CopyWindow.TryAdmitDownload(candidates, r.failureCounts)
-	if !isAdmitted {
-		return true
+	source, isStarted := r.tryStartDownload(candidates, acceptsStateOnly)
+	if isStarted {
+		r.env.Logger.Info("copying a peer's store", "from", source, "missing_blocks", r.storage.countMissingBlocks())
 	}
-	r.env.Logger.Info("copying a peer's store", "from", source, "missing_blocks", r.storage.countMissingBlocks())
-	r.current = &storeCopy{source: source, startTick: r.env.ticks, finishChunk: func(bool) {}, download: chunked.StartDownload(chunked.DownloadOptions[chunkCursor]{
-		Loop: r.env.Loop, RetryInterval: chunkRetryInterval, Timeout: chunkTimeout, Timer: &r.timer,
-		RequestChunk: func(id uint64, cursor chunkCursor, probeNumber uint64) {
-			r.env.Network.Send(source, &wire.StoreChunkRequest{
-				Shard: uint32(r.env.Shard), TransferId: id, FileIndex: cursor.fileIndex, Offset: cursor.offset, ProbeNumber: probeNumber,
-			})
-		},
-		OnTimeout: func() {
-			r.env.Logger.Warn("the copy of a peer's store timed out", "from", source)
-			r.abort(true)
-		},
-	})}
 	return true
 }
 
-// abort ends the copy, if any, unless a chunk is being written.
-func (r *repairer) abort(hasSourceFailed bool) {
-	current := r.current
-	if current == nil || current.isWriting {
-		return
-	}
-	r.current = nil
-	if hasSourceFailed {
-		r.failureCounts[current.source]++
-	}
-	r.env.CopyWindow.FinishDownload(current.source, hasSourceFailed)
-	if current.download.Cancel(); current.installer != nil {
-		r.storage.isChanging = true
-		r.env.Loop.Go(current.installer.Abort, func() { r.storage.isChanging = false })
+func (r *repairer) acceptFileSet(tipNumber block.Number) bool {
+	isCovered := r.isCoveredBy(tipNumber)
+	// If the store has passed the source's snapshot, the next attempt needs the source's log too.
+	r.isStoreNew = r.isStoreNew && isCovered
+	return isCovered
+}
+
+func (r *repairer) handleWrittenChunk(tipNumber block.Number, isLast bool) {
+	switch {
+	case r.storage.store != nil && !r.isCoveredBy(tipNumber):
+		r.env.Logger.Info("the replay has overtaken the copy of a peer's store", "number", r.storage.tip.Header.Number)
+		r.markFresh()
+		r.abortDownload(false)
+	case !isLast || r.storage.isChanging:
+		// If the old store turned out to be damaged and is still closing, this request times out and the copy restarts.
+		r.requestNextChunk()
+	default:
+		r.env.Logger.Info("installing a peer's store", "number", tipNumber)
+		r.markFresh()
+		installer := r.finishDownload()
+		r.storage.close(func() { r.storage.install(installer) })
 	}
 }
 
-func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
-	env, current, cursor := r.env, r.current, chunkCursor{chunk.GetFileIndex(), chunk.GetOffset()}
-	if current != nil && chunk.GetProbeNumber() != 0 {
-		current.download.HandleProbeReply(chunk.GetTransferId(), chunk.GetProbeNumber())
-		return
-	}
-	if current == nil || !current.download.AcceptChunk(chunk.GetTransferId(), cursor) {
-		return
-	}
-	if current.installer == nil && r.isCoveredBy(block.Number(chunk.GetTipNumber())) {
-		current.fileSetID = chunk.GetFileSetId()
-	}
-	if current.fileSetID != chunk.GetFileSetId() {
-		r.abort(true)
-		return
-	}
-	// The first write of a file also syncs and verifies the previous one. That is no queue, and leaves the link idle.
-	if current.isWriting = true; cursor.offset == 0 {
-		current.finishChunk(false)
-	}
-	var err, spaceErr error
-	env.Loop.Go(func() {
-		if spaceErr = store.CheckSpace(env.FS, env.FS.PathDir(env.Directory), chunk.GetRemainingBytes()); spaceErr != nil {
-			return
-		}
-		if current.installer == nil {
-			if current.installer, err = store.NewInstaller(env.FS, env.Directory); err != nil {
-				return
-			}
-		}
-		err = current.installer.Append(chunk.GetFileName(), chunk.GetData())
-	}, func() {
-		if err != nil && !disk.IsResourceError(err) && !errors.Is(err, store.ErrCorrupt) {
-			env.Loop.Fail(fmt.Errorf("write the copy of shard %d: %w", env.Shard, err))
-			return
-		}
-		current.isWriting = false
-		current.finishChunk(len(chunk.GetData()) == env.Tuning.ChunkBytes)
-		if cursor.offset += int64(len(chunk.GetData())); cursor.offset >= chunk.GetFileSize() {
-			cursor = chunkCursor{fileIndex: cursor.fileIndex + 1}
-		}
-		switch {
-		case env.isClosed:
-		case spaceErr != nil || err != nil:
-			env.Logger.Error("postponed the copy of a peer's store", "error", errors.Join(spaceErr, err))
-			r.retryTick = env.ticks + copyRetryTicks
-			r.abort(false)
-		case r.storage.store != nil && !r.isCoveredBy(block.Number(chunk.GetTipNumber())):
-			env.Logger.Info("the replay has overtaken the copy of a peer's store", "number", r.storage.tip.Header.Number)
-			r.isFresh, r.copyTicks, r.locationTick = true, env.ticks-current.startTick, env.ticks
-			r.abort(false)
-		case cursor.fileIndex < chunk.GetFileCount() || r.storage.isChanging:
-			// If the old store turned out to be damaged and is still closing, this request times out and the copy restarts.
-			env.CopyWindow.Start(env.Loop, current.source, chunkRetryInterval, func(finish func(bool)) {
-				current.finishChunk = finish
-				current.download.RequestNext(cursor)
-			})
-		default:
-			env.Logger.Info("installing a peer's store", "number", chunk.GetTipNumber())
-			env.Metrics.storeCopies.Inc()
-			env.CopyWindow.FinishDownload(current.source, false)
-			clear(r.failureCounts)
-			r.timer.Reset()
-			r.current, r.isFresh, r.copyTicks, r.locationTick = nil, true, env.ticks-current.startTick, env.ticks
-			r.storage.close(func() { r.storage.install(current.installer) })
-		}
-	})
+func (r *repairer) markFresh() {
+	r.isFresh, r.copyTicks, r.locationTick = true, r.env.ticks-r.current.startTick, r.env.ticks
+}
+
+func (r *repairer) discardFiles(installer *store.Installer) {
+	r.storage.isChanging = true
+	r.env.Loop.Go(installer.Abort, func() { r.storage.isChanging = false })
 }

@@ -33,7 +33,7 @@ func TestOnlyASourcesOwnFailureCountsAgainstIt(t *testing.T) {
 		view:    &chain.View{Shards: make([]chain.ShardStatus, 1)},
 		voters:  []peers.Member{{Name: "source", IsConnected: true, Status: &wire.ReplicaStatus{StoreId: 1}}},
 	}
-	r := &repairer{env: env, storage: &storage{env: env}, failureCounts: make(map[string]int)}
+	r := newRepairer(env, &storage{env: env})
 	requireFailureCount := func(cause string, expected int) {
 		t.Helper()
 		if !r.isCopying() {

@@ -87,6 +87,7 @@ type Replica struct {
 	cache     *blockCache
 	committer *committer
 	repairer  *repairer
+	history   *historyCopier
 	rebuilder *rebuilder
 	snapshots *snapshotInstaller
 	supplier  *supplier
@@ -106,7 +107,8 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r := &Replica{env: &environment{Options: options, ticks: 1}, gauges: options.Metrics.addShard(options.Shard)}
 	r.storage = &storage{env: r.env, onOpen: r.handleStoreOpen, onClose: r.handleStoreClose}
 	r.cache = &blockCache{env: r.env, storage: r.storage}
-	r.repairer = &repairer{env: r.env, storage: r.storage, failureCounts: make(map[string]int)}
+	r.repairer = newRepairer(r.env, r.storage)
+	r.history = newHistoryCopier(r.env, r.storage, r.repairer)
 	r.rebuilder = &rebuilder{env: r.env, storage: r.storage, repairer: r.repairer}
 	r.snapshots = &snapshotInstaller{env: r.env, storage: r.storage, repairer: r.repairer}
 	r.supplier = newSupplier(r.env, r.storage, r.cache)
@@ -133,7 +135,9 @@ func (r *Replica) Remove(done func()) {
 	env.Metrics.removeShard(env.Shard)
 	r.reader.failWaiters(func(heightWaiter) bool { return true })
 	eventloop.Repeat(env.Loop, election.TickInterval, func() bool {
-		if r.repairer.abort(false); r.repairer.isCopying() || r.storage.isChanging {
+		r.repairer.abortDownload(false)
+		isCopyingHistory := r.history.tick()
+		if isCopyingHistory || r.repairer.isCopying() || r.storage.isChanging {
 			return true
 		}
 		r.storage.close(func() {
@@ -216,6 +220,7 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 		r.repairer.archivedNumber = block.Number(message.GetNumber())
 	case *wire.StoreChunk:
 		r.repairer.handleChunk(message)
+		r.history.handleChunk(message)
 	}
 }
 
@@ -239,6 +244,7 @@ func (r *Replica) IsHandingOver() bool {
 }
 
 func (r *Replica) handleStoreOpen() {
+	r.repairer.isStoreNew = r.storage.tip.Header.Number == 0 && len(r.storage.store.ListSavedBodies()) == 0
 	r.candidate.step()
 	r.committer.advance()
 }
@@ -253,7 +259,7 @@ func (r *Replica) handleStoreClose() {
 }
 
 func (r *Replica) handleCaughtUp() {
-	r.repairer.isFresh = false
+	r.repairer.isFresh, r.repairer.isStoreNew = false, false
 	r.tenure.load()
 	r.tenure.handleCaughtUp()
 	r.reader.releaseWaiters()
@@ -264,6 +270,17 @@ func (r *Replica) handleStandbyIdle() {
 	r.candidate.announceWarmth()
 }
 
+// tickRepairs runs the users of the staging directory.
+func (r *Replica) tickRepairs() {
+	if r.history.tick() {
+		return
+	}
+	if !r.rebuilder.tick() && r.storage.store == nil && !r.repairer.isCopying() && !r.repairer.maybeStart() {
+		r.storage.maybeReopen()
+	}
+	r.snapshots.tick()
+}
+
 func (r *Replica) tick() bool {
 	if r.env.isClosed {
 		return false
@@ -272,10 +289,7 @@ func (r *Replica) tick() bool {
 	r.storage.tick()
 	r.candidate.tick()
 	r.committer.advance()
-	if !r.rebuilder.tick() && r.storage.store == nil && !r.repairer.isCopying() && !r.repairer.maybeStart() {
-		r.storage.maybeReopen()
-	}
-	r.snapshots.tick()
+	r.tickRepairs()
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
 	r.tenure.tick()
 	summary := r.summarizeBacklog()

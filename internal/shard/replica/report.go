@@ -24,7 +24,7 @@ func (r *Replica) CreateReport() *wire.ReplicaReport {
 		Epoch: uint64(status.Epoch), Number: uint64(r.storage.tip.Header.Number), AppliedHeight: uint64(r.storage.applied.Height),
 		InboxLag: status.InboxEnd - status.InboxCursor, ConfigVersion: summary.ConfigVersion,
 		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
-		ReachesLeader: leaderStatus != nil, LeaderProblem: leaderStatus.GetProblem(),
+		ReachesLeader: leaderStatus != nil, LeaderProblem: leaderStatus.GetProblem(), MissingHistoryNumber: uint64(r.storage.getMissingHistoryNumber()),
 	}
 }
 
@@ -73,6 +73,8 @@ func (r *Replica) describeState() string {
 		return wire.ReplicaOpening
 	case r.storage.applied.Store == nil || r.storage.countMissingBlocks() > maxEligibleLag:
 		return wire.ReplicaCatchingUp
+	case r.storage.getMissingHistoryNumber() > 0:
+		return wire.ReplicaCopyingHistory
 	}
 	return wire.ReplicaReady
 }

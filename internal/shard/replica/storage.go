@@ -43,6 +43,8 @@ type storage struct {
 	salvager *store.Salvager
 	// isRebuilding means that store is the incomplete replacement of the damaged one.
 	isRebuilding bool
+	// isStagingReserved is set while a historyCopier uses the staging directory, which any other copy or opening would delete.
+	isStagingReserved bool
 
 	saves        []pendingSave
 	saveLatency  detector.Latency
@@ -71,6 +73,14 @@ func (s *storage) openForRebuild(directory string) {
 
 // isInService reports whether the replica has an open store that counts for the shard.
 func (s *storage) isInService() bool { return s.store != nil && !s.isRebuilding }
+
+// getMissingHistoryNumber is 0 unless a state-only store is open.
+func (s *storage) getMissingHistoryNumber() block.Number {
+	if s.store == nil {
+		return 0
+	}
+	return s.store.GetMissingHistoryNumber()
+}
 
 // buildOptions leaves OnError unset.
 func (s *storage) buildOptions(directory string) store.Options {

@@ -79,6 +79,7 @@ func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
 	if s.isReadingFor[from] || len(request.GetHashes()) > maxBodiesPerRequest {
 		return
 	}
+	isStateOnly := s.storage.getMissingHistoryNumber() > 0
 	var bodies [][]byte
 	var err error
 	read := func(source bodySource) error {
@@ -90,7 +91,8 @@ func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
 		for _, body := range bodies {
 			s.env.Network.SendBulk(from, &wire.BlockBody{Shard: uint32(s.env.Shard), Body: body})
 		}
-		if errors.Is(err, store.ErrUnavailable) {
+		// A block that a state-only store lacks has not expired, so another peer may have it.
+		if errors.Is(err, store.ErrUnavailable) && !isStateOnly {
 			s.env.Network.Send(from, &wire.BodyArchived{Shard: uint32(s.env.Shard), Number: request.GetFirstNumber() + uint64(len(bodies))})
 		}
 	}
@@ -124,9 +126,15 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 	if !s.storage.isInService() || request.GetFileIndex() != 0 || request.GetOffset() != 0 {
 		return
 	}
+	createFileSet := s.storage.store.CreateFileSet
+	if request.GetAcceptsStateOnly() {
+		createFileSet = s.storage.store.CreateStateFirstFileSet
+	} else if s.storage.getMissingHistoryNumber() > 0 {
+		return
+	}
 	current, storeID := &upload{id: s.env.Loop.Random()}, s.storage.id
 	s.uploads.Add(from, request.GetTransferId(), current)
-	s.storage.store.CreateFileSet(func(files *store.FileSet, err error) {
+	createFileSet(func(files *store.FileSet, err error) {
 		switch current.files = files; {
 		case err != nil:
 			s.storage.handleError(storeID, err)

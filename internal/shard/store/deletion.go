@@ -39,7 +39,11 @@ type deletionLimit struct {
 
 // SetHistory follows the chain's configuration, at a height up to which the store has every block. It deletes all data up to
 // the cold height in the background. The archived height deletes nothing, since the nodes may be unable to read an archive.
+// A state-only store keeps its boundary, and every block for the store that will replace it.
 func (s *Store) SetHistory(config *wire.Config) {
+	if s.GetMissingHistoryNumber() > 0 {
+		return
+	}
 	history := config.GetHistory()
 	limit := deletionLimit{coldHeight: block.Height(history.GetColdHeight())}
 	if shards := history.GetSnapshot().GetShards(); int(s.options.Shard) < len(shards) {

@@ -79,6 +79,9 @@ func (s *Store) exportSnapshot(previous *wire.ShardSnapshot) (*wire.ShardSnapsho
 	} else if tipNumber == previous.GetNumber() {
 		return &wire.ShardSnapshot{Name: previous.GetName(), Number: tipNumber, Height: previous.GetHeight()}, nil
 	}
+	if missing := s.GetMissingHistoryNumber(); uint64(missing) > previous.GetNumber() {
+		return nil, fmt.Errorf("the replica lacks the history up to block %d, and the previous snapshot has block %d", missing, previous.GetNumber())
+	}
 	descriptor, err := readDescriptor(s.ctx, s.options.Location, s.options.ChainID, previous)
 	if err != nil {
 		return nil, err

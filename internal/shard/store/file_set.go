@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -27,23 +28,33 @@ type FileSet struct {
 
 // CreateFileSet calls done on the loop with a file set of every block committed so far. If the store
 // closes first, done may not be called.
-func (s *Store) CreateFileSet(done func(*FileSet, error)) {
+func (s *Store) CreateFileSet(done func(*FileSet, error)) { s.createFileSet(false, done) }
+
+// CreateStateFirstFileSet is CreateFileSet, but gives a state-only store that ends at the snapshot if the history is long or missing.
+func (s *Store) CreateStateFirstFileSet(done func(*FileSet, error)) { s.createFileSet(true, done) }
+
+func (s *Store) createFileSet(acceptsStateOnly bool, done func(*FileSet, error)) {
 	fileSet := &FileSet{Tip: s.tip, store: s}
 	s.log.sync(func() {
 		if !s.jobs.isStopped() {
-			s.jobs.run(fileSet.pinFiles, func() { done(fileSet, nil) })
+			s.jobs.run(func() error { return fileSet.pinFiles(acceptsStateOnly) }, func() { done(fileSet, nil) })
 		}
 	})
 }
 
-func (f *FileSet) pinFiles() error {
+func (f *FileSet) pinFiles(acceptsStateOnly bool) (err error) {
 	catalog := f.store.catalog
 	catalog.mutex.Lock()
 	defer catalog.mutex.Unlock()
 	catalog.fileSets = append(catalog.fileSets, f)
 	f.manifest = catalog.current
-	f.Files = append([]File{{Name: manifestName, Size: int64(len(f.manifest.encode()))}}, f.store.listWrittenFiles()...)
-	return catalog.writeErr
+	files := f.store.listWrittenFiles()
+	if acceptsStateOnly && f.manifest.prefersStateOnlyCopy(f.store.options.Tuning.StateFirstBytes) {
+		f.manifest, f.Tip, err = f.manifest.removeHistory()
+		files = f.manifest.listFiles(0)
+	}
+	f.Files = append([]File{{Name: manifestName, Size: int64(len(f.manifest.encode()))}}, files...)
+	return cmp.Or(err, catalog.writeErr)
 }
 
 // findFile returns the index of name in Files, or -1.

@@ -27,8 +27,9 @@ type Installer struct {
 	file               vfs.File
 	fileName           string
 	// listed is the copy's manifest once that has arrived. The files after it are verified while they are in the page cache.
-	listed     *manifest
-	isVerified map[string]bool
+	listed         *manifest
+	isVerified     map[string]bool
+	isCopyVerified bool
 }
 
 // NewInstaller starts an empty copy that is to replace directory.
@@ -82,9 +83,8 @@ func (i *Installer) verifyLastFile() {
 	}
 }
 
-// Finish verifies every file of the copy and replaces the directory, whose store must be closed. After a
-// crash, Open finds either the old store or the whole copy.
-func (i *Installer) Finish() error {
+// Verify ends the calls of Append, and checks every file. The caller may then open the copy, add blocks and close it.
+func (i *Installer) Verify() error {
 	if err := errors.Join(i.closeFile(), disk.SyncDirectory(i.fs, i.staging)); err != nil {
 		return err
 	}
@@ -94,6 +94,18 @@ func (i *Installer) Finish() error {
 	}
 	if err != nil {
 		return fmt.Errorf("verify file set in %s: %w", i.staging, err)
+	}
+	i.isCopyVerified = true
+	return nil
+}
+
+// Finish calls Verify unless that has succeeded, and replaces the directory, whose store must be closed. After a
+// crash, Open finds either the old store or the whole copy.
+func (i *Installer) Finish() error {
+	if !i.isCopyVerified {
+		if err := i.Verify(); err != nil {
+			return err
+		}
 	}
 	// An error may have interrupted the installation of an earlier copy.
 	if _, err := i.fs.Stat(i.directory + completeSuffix); err == nil {

@@ -3,7 +3,8 @@
 //
 //	cold number <= snapshot number <= indexed number <= newest durable commit <= tip
 //
-// The blocks up to the cold number, and their index entries, are read from the history location (cold.go).
+// The blocks up to the cold number, and their index entries, are read from the history location (cold.go), or are
+// missing (state_only.go).
 //
 // Methods that change the store, HasBody and ListSavedBodies must be called on its loop and never wait for
 // the disk. The other methods are safe from any goroutine. docs/storage.md describes the files.
@@ -73,6 +74,8 @@ type Tuning struct {
 	SnapshotEntries int
 	// ChunkBytes is the size of one read of an index in the location.
 	ChunkBytes int
+	// StateFirstBytes is the size of the history from which a new replica gets the state first.
+	StateFirstBytes int64
 	// ScrubBytesPerSecond limits the reads of the background verification of all files.
 	ScrubBytesPerSecond int
 	// ScrubInterval is the average time from Open, or from the end of one verification, to the next one.
@@ -166,5 +169,6 @@ func (o *Options) setDefaults() {
 		o.Tuning.MemtableEntries, o.Tuning.MemtableGrowth = defaultMemtableEntries, cmp.Or(o.Tuning.MemtableGrowth, defaultMemtableGrowth)
 	}
 	o.Tuning.ScrubBytesPerSecond = cmp.Or(o.Tuning.ScrubBytesPerSecond, defaultNodeScrubRate/o.ShardCount)
+	o.Tuning.StateFirstBytes = cmp.Or(o.Tuning.StateFirstBytes, defaultStateFirstBytes)
 	o.Tuning.ScrubInterval = cmp.Or(o.Tuning.ScrubInterval, defaultScrubInterval)
 }

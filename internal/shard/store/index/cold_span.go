@@ -39,6 +39,8 @@ type Span struct {
 	// KeyRanges bound the entries of all descendants. EntryCount is the size of the span's own table.
 	KeyRanges  KeyRanges
 	EntryCount int
+	// IsMissing marks a result of NewMissingSpan, which has no descriptor.
+	IsMissing bool `json:",omitempty"`
 }
 
 type spanDescriptor struct {
@@ -110,6 +112,9 @@ func (c *coldClient) readDescriptor(span *Span) (*spanDescriptor, error) {
 func (c *coldClient) getDescriptor(span *Span) (*spanDescriptor, error) {
 	if c == nil {
 		return nil, errLocalOnly
+	}
+	if span.IsMissing {
+		return nil, NewUnavailableError("this replica has not yet copied the history up to block %d", span.LastNumber)
 	}
 	load, _ := c.descriptors.LoadOrStore(span.Name, sync.OnceValues(func() (*spanDescriptor, error) { return c.readDescriptor(span) }))
 	return load.(func() (*spanDescriptor, error))()
