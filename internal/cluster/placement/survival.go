@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,10 +29,16 @@ func CheckTipsSurvive(view *chain.View, lostNodes []string, reports []*wire.Repl
 	reportsByShard := wire.IndexReports(reports, len(view.Shards))
 	for _, shard := range ListShardsWithoutMajority(view.Config, lostNodes) {
 		tip, heldNumber := &view.Shards[shard], block.Number(0)
-		for _, node := range subtractNodes(chain.ListHosts(view.Config, shard), lostNodes) {
-			report := reportsByShard[shard][node]
-			if heldNumber = max(heldNumber, block.Number(report.GetNumber())); report == nil || report.GetState() == wire.ReplicaOpening {
+		shardReports, survivors := reportsByShard[shard], subtractNodes(chain.ListHosts(view.Config, shard), lostNodes)
+		slices.SortFunc(survivors, func(a, b string) int {
+			return cmp.Compare(shardReports[a].GetMissingHistoryNumber(), shardReports[b].GetMissingHistoryNumber())
+		})
+		for _, node := range survivors {
+			switch report := shardReports[node]; {
+			case report == nil || report.GetState() == wire.ReplicaOpening:
 				heldNumber = tip.Number
+			case block.Number(report.GetMissingHistoryNumber()) <= heldNumber: // A state-only copy only continues another.
+				heldNumber = max(heldNumber, block.Number(report.GetNumber()))
 			}
 		}
 		if heldNumber < tip.Number && uploadedHeight < tip.Height {

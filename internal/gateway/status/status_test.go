@@ -78,6 +78,17 @@ func TestStatusListsReplicasThatAreNotReady(t *testing.T) {
 	}
 }
 
+func TestStatusTellsAStateOnlyReplicaFromACompleteOne(t *testing.T) {
+	view := &chain.View{Shards: make([]chain.ShardStatus, 1), Config: &wire.Config{
+		Nodes: []*wire.NodeConfig{{Name: "a"}, {Name: "b"}}, Placements: []*wire.Placement{{Replicas: []string{"a", "b"}}},
+	}}
+	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{}}
+	status.addNodes([]*wire.ReplicaReport{{Node: "a", State: wire.ReplicaReady}, {Node: "b", State: wire.ReplicaCopyingHistory}})
+	if expected := []string{"b stores new blocks, but is still copying the history of 1 of its 1 replicas"}; !slices.Equal(status.GetProblems(), expected) {
+		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
+	}
+}
+
 func TestStatusShowsTheVerifiedUploadIfNoNodeHasReadTheLocation(t *testing.T) {
 	view := &chain.View{Shards: make([]chain.ShardStatus, 1), Config: &wire.Config{History: &wire.HistoryConfig{VerifiedHeight: 54}}}
 	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{Nodes: []*pollardv1.NodeStatus{{Name: "a"}}}}

@@ -186,3 +186,23 @@ func TestFailedSourceLosesItsPreference(t *testing.T) {
 	requireSource(nil, true, "hung")
 	requireSource(nil, false, "healthy")
 }
+
+func TestBackgroundDownloadsDelayNoForegroundOne(t *testing.T) {
+	window := new(Window)
+	admitAll := func(priority Priority) (count int) {
+		for {
+			if _, isAdmitted := window.TryAdmitDownload(priority, []string{"peer"}, nil); !isAdmitted {
+				return count
+			}
+			count++
+		}
+	}
+	backgroundCount := admitAll(Background)
+	if foregroundCount := admitAll(Foreground); foregroundCount != backgroundCount || foregroundCount == 0 {
+		t.Fatalf("%d foreground downloads were admitted, expected %d as in an empty window", foregroundCount, backgroundCount)
+	}
+	window.FinishDownload(Background, "peer", false)
+	if count := admitAll(Background); count != 0 {
+		t.Errorf("%d background downloads were admitted, expected none while the foreground ones fill the window", count)
+	}
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
@@ -25,6 +26,8 @@ type historyCopier struct {
 	repairer *repairer
 	// Invariant: attempt is nil exactly if storage.isStagingReserved is false.
 	attempt *historyCopy
+	// noSourceTicks counts while only the lack of a source keeps an attempt from starting.
+	noSourceTicks int
 }
 
 type historyCopyPhase int
@@ -80,7 +83,8 @@ func (h *historyCopier) listSources() []string {
 }
 
 func (h *historyCopier) maybeStart() {
-	storage := h.storage
+	storage, noSourceTicks := h.storage, h.noSourceTicks
+	h.noSourceTicks = 0
 	// The catch-up gets the links first.
 	if h.env.isClosed || storage.getMissingHistoryNumber() == 0 || storage.applied.Store == nil || storage.isChanging ||
 		h.env.ticks < h.retryTick || h.repairer.isCopying() || h.repairer.prefersCopy() {
@@ -88,6 +92,7 @@ func (h *historyCopier) maybeStart() {
 	}
 	candidates := h.listSources()
 	if len(candidates) == 0 {
+		h.noSourceTicks = noSourceTicks + 1
 		return
 	}
 	source, isStarted := h.tryStartDownload(candidates, false)
@@ -95,6 +100,13 @@ func (h *historyCopier) maybeStart() {
 		h.env.Logger.Info("copying a peer's history in the background", "from", source, "missing_number", storage.getMissingHistoryNumber())
 		h.attempt, storage.isStagingReserved = &historyCopy{stateOnly: storage.store, storeID: storage.id}, true
 	}
+}
+
+func (h *historyCopier) describeProblem() string {
+	if h.noSourceTicks < reportDelayTicks {
+		return ""
+	}
+	return fmt.Sprintf("no reachable replica has the history up to block %d, so operations and reads that need it are refused", h.storage.getMissingHistoryNumber())
 }
 
 func (h *historyCopier) acceptFileSet(tipNumber block.Number) bool {

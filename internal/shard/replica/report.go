@@ -101,11 +101,11 @@ func (r *Replica) describeProblem(summary leader.Summary) string {
 		current != nil && current.leader == nil && r.storage.countMissingBlocks() > 0 && env.ticks-current.waitTick > waitTicks:
 		return fmt.Sprintf("no reachable replica has supplied the body of ordered block %d", r.storage.tip.Header.Number+1)
 	case current == nil:
-		return ""
+		return r.history.describeProblem()
 	case env.areDisksLow():
 		return "the disks of most of the shard's replicas are nearly full"
 	case summary.StalledNumber == 0, chain.IsSealed(env.view.Config):
-		return ""
+		return r.history.describeProblem()
 	}
 	problem := fmt.Sprintf("block %d has waited %s for %s", summary.StalledNumber, summary.Age.Round(100*time.Millisecond), summary.StalledOn)
 	if !env.condition.HasProver {
