@@ -150,6 +150,31 @@ func TestShardWithoutAMajorityIsRepairedBeforeItsHistoryIsCopied(t *testing.T) {
 	})
 }
 
+func TestStateOnlyReplicasTakeTheHistoryFromTheLocationIfNoPeerHasIt(t *testing.T) {
+	t.Parallel()
+	for _, retention := range []time.Duration{time.Hour, 20 * time.Second, time.Second} {
+		t.Run(fmt.Sprint("retention=", retention), func(t *testing.T) {
+			t.Parallel()
+			runLossScenario(t, func(s *simulation) {
+				s.growHistory()
+				defer s.withholdHistory()()
+				replicas := s.listReplicas(0)
+				for index, m := range replicas {
+					s.emptyReplica(m)
+					s.runFor(time.Second)
+					s.waitForStateOnlyReplicas(index + 1)
+				}
+				s.waitUntilResolved(func() string {
+					if s.coverage[historyInstallationMessage] == 0 {
+						return "no replica has installed the location's history"
+					}
+					return ""
+				})
+			}, copyStateFirst, func(p *parameters) { p.hasLocation, p.localRetention = true, retention })
+		})
+	}
+}
+
 // emptyReplica restarts a replica of shard 0 without its store.
 func (s *simulation) emptyReplica(m *machine) {
 	restart := s.crash(m)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -17,7 +18,7 @@ var (
 	errReplacementNotSynced = errors.New("a write to the complete store has failed")
 )
 
-// historyCopier replaces a state-only store with a complete one. The state-only store serves the shard until the last phase,
+// historyCopier replaces a state-only store with a complete one, from a peer or else from the history location. The state-only store serves the shard until the last phase,
 // and stays unchanged until the installation, so a crash at any point costs only the copy. See journal/state-first-copies.md.
 type historyCopier struct {
 	*downloader
@@ -26,14 +27,14 @@ type historyCopier struct {
 	repairer *repairer
 	// Invariant: attempt is nil exactly if storage.isStagingReserved is false.
 	attempt *historyCopy
-	// noSourceTicks counts while only the lack of a source keeps an attempt from starting.
+	// noSourceTicks counts, between attempts, while no peer could supply the history.
 	noSourceTicks int
 }
 
 type historyCopyPhase int
 
 const (
-	// downloadingHistory writes a complete peer's files to the staging directory.
+	// downloadingHistory writes a complete peer's files to the staging directory. An attempt from the location skips it.
 	downloadingHistory historyCopyPhase = iota
 	// replayingBlocks commits there the blocks that the state-only store has gained since.
 	replayingBlocks
@@ -47,6 +48,9 @@ type historyCopy struct {
 	// stateOnly is the store that storeID has opened.
 	stateOnly *store.Store
 	storeID   uint64
+	// ctx ends the reads of the location once failure is set.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// installer is set when the download has ended, and complete while its directory is open.
 	installer *store.Installer
 	complete  *store.Store
@@ -74,36 +78,68 @@ func (h *historyCopier) tick() bool {
 	return h.attempt != nil
 }
 
-// listSources returns the connected peers that have the missing history.
-func (h *historyCopier) listSources() []string {
-	missingNumber := uint64(h.storage.getMissingHistoryNumber())
-	return h.env.listSources(func(status *wire.ReplicaStatus) bool {
-		return status.GetMissingHistoryNumber() == 0 && status.GetNumber() >= missingNumber
-	})
+// hasMissingHistory takes a peer's status.
+func (h *historyCopier) hasMissingHistory(status *wire.ReplicaStatus) bool {
+	return status.GetMissingHistoryNumber() == 0 && block.Number(status.GetNumber()) >= h.storage.getMissingHistoryNumber()
 }
 
 func (h *historyCopier) maybeStart() {
-	storage, noSourceTicks := h.storage, h.noSourceTicks
-	h.noSourceTicks = 0
+	storage := h.storage
 	// The catch-up gets the links first.
 	if h.env.isClosed || storage.getMissingHistoryNumber() == 0 || storage.applied.Store == nil || storage.isChanging ||
-		h.env.ticks < h.retryTick || h.repairer.isCopying() || h.repairer.prefersCopy() {
+		h.repairer.isCopying() || h.repairer.prefersCopy() {
+		h.noSourceTicks = 0
 		return
 	}
-	candidates := h.listSources()
-	if len(candidates) == 0 {
-		h.noSourceTicks = noSourceTicks + 1
-		return
+	candidates := h.env.listSources(h.hasMissingHistory)
+	h.noSourceTicks++
+	if len(candidates) > 0 {
+		h.noSourceTicks = 0
 	}
-	source, isStarted := h.tryStartDownload(candidates, false)
-	if isStarted {
-		h.env.Logger.Info("copying a peer's history in the background", "from", source, "missing_number", storage.getMissingHistoryNumber())
-		h.attempt, storage.isStagingReserved = &historyCopy{stateOnly: storage.store, storeID: storage.id}, true
+	switch {
+	case h.env.ticks < h.retryTick:
+	case len(candidates) > 0:
+		source, isStarted := h.tryStartDownload(candidates, false)
+		if isStarted {
+			h.env.Logger.Info("copying a peer's history in the background", "from", source, "missing_number", storage.getMissingHistoryNumber())
+			h.startAttempt()
+		}
+	case h.noSourceTicks > waitTicks && h.env.view.Config.GetHistory() != nil && !mayAnyPeerSatisfy(h.env, h.hasMissingHistory):
+		h.startFromLocation()
 	}
 }
 
+func (h *historyCopier) startAttempt() {
+	h.attempt, h.storage.isStagingReserved = &historyCopy{stateOnly: h.storage.store, storeID: h.storage.id}, true
+	h.attempt.ctx, h.attempt.cancel = context.WithCancel(context.Background())
+}
+
+func (h *historyCopier) endAttempt() {
+	h.attempt.cancel()
+	h.attempt, h.storage.isStagingReserved = nil, false
+}
+
+// startFromLocation takes the location's snapshot, as a snapshotInstaller does, or else the genesis.
+func (h *historyCopier) startFromLocation() {
+	env, options := h.env, h.storage.buildOptions(h.env.Directory)
+	prepare := func(context.Context) (*store.Installer, error) { return store.NewInstaller(env.FS, env.Directory) }
+	if shards := env.view.Config.GetHistory().GetSnapshot().GetShards(); shards != nil && shards[env.Shard].GetNumber() > 0 {
+		isExpired := expireUpToSnapshot(env)
+		if !isExpired {
+			h.retryTick = env.ticks + copyRetryTicks
+			return
+		}
+		prepare = func(ctx context.Context) (*store.Installer, error) {
+			return store.StageSnapshot(ctx, options, shards[env.Shard])
+		}
+	}
+	env.Logger.Warn("no replica has the shard's history; reading it from the history location", "missing_number", h.storage.getMissingHistoryNumber())
+	h.startAttempt()
+	h.openCompleteStore(prepare)
+}
+
 func (h *historyCopier) describeProblem() string {
-	if h.noSourceTicks < reportDelayTicks {
+	if h.noSourceTicks < reportDelayTicks || h.storage.getMissingHistoryNumber() == 0 {
 		return ""
 	}
 	return fmt.Sprintf("no reachable replica has the history up to block %d, so operations and reads that need it are refused", h.storage.getMissingHistoryNumber())
@@ -118,7 +154,8 @@ func (h *historyCopier) handleWrittenChunk(_ block.Number, isLast bool) {
 	case h.attempt.failure != nil:
 		h.advance()
 	case isLast:
-		h.openCompleteStore(h.finishDownload())
+		installer := h.finishDownload()
+		h.openCompleteStore(func(context.Context) (*store.Installer, error) { return installer, installer.Verify() })
 	default:
 		h.requestNextChunk()
 	}
@@ -143,7 +180,7 @@ func (h *historyCopier) runStep(work func() error, done func()) {
 // advance takes the next step of the attempt, if any. Further calls do no harm.
 func (h *historyCopier) advance() {
 	attempt := h.attempt
-	if attempt == nil || attempt.isWaiting {
+	if attempt == nil {
 		return
 	}
 	if attempt.phase != switchingStores && (h.env.isClosed || h.storage.id != attempt.storeID || h.repairer.prefersCopy()) {
@@ -152,12 +189,18 @@ func (h *historyCopier) advance() {
 	if attempt.phase == downloadingHistory && h.current == nil {
 		attempt.failure = cmp.Or(attempt.failure, errDownloadAborted)
 	}
+	if attempt.failure != nil {
+		attempt.cancel()
+	}
 	switch {
+	case attempt.isWaiting:
 	case attempt.failure != nil:
 		h.discardAttempt()
 	case attempt.phase == downloadingHistory:
 	case len(attempt.blocks) > 0:
 		h.commitNextBlock()
+	case attempt.complete.Tip().Header.Number < attempt.stateOnly.GetMissingHistoryNumber():
+		h.readUploadedBlocks()
 	case attempt.phase == replayingBlocks && attempt.countRemainingBlocks() <= maxBodiesPerRequest:
 		h.closeStateOnlyStore()
 	case attempt.countRemainingBlocks() > 0:
@@ -171,15 +214,18 @@ func (c *historyCopy) countRemainingBlocks() int {
 	return max(0, int(c.stateOnly.Tip().Header.Number)-int(c.complete.Tip().Header.Number))
 }
 
-func (h *historyCopier) openCompleteStore(installer *store.Installer) {
-	attempt, options := h.attempt, h.storage.buildOptions(installer.GetDirectory())
-	attempt.phase, attempt.installer = replayingBlocks, installer
+// openCompleteStore runs prepare off the loop. The result of that, if any, is discarded after an error.
+func (h *historyCopier) openCompleteStore(prepare func(context.Context) (*store.Installer, error)) {
+	attempt, options := h.attempt, h.storage.buildOptions("")
+	attempt.phase = replayingBlocks
 	options.OnError = func(err error) { attempt.failure = cmp.Or(attempt.failure, err) }
 	var opened *store.Store
 	h.runStep(func() (err error) {
-		if err = installer.Verify(); err == nil {
-			opened, err = store.Open(options)
+		if attempt.installer, err = prepare(attempt.ctx); err != nil {
+			return err
 		}
+		options.Directory = attempt.installer.GetDirectory()
+		opened, err = store.Open(options)
 		return err
 	}, func() { attempt.complete = opened })
 }
@@ -195,12 +241,34 @@ func (h *historyCopier) readNextBlocks() {
 			h.env.post(func() { h.storage.handleError(attempt.storeID, err) })
 		}
 		return err
-	}, func() {
-		attempt.blocks = blocks
-		for index := range blocks {
-			attempt.complete.SaveBody(blocks[index].Entry.Header.BodyHash, blocks[index].Body, h.advance)
-		}
+	}, func() { h.saveBlocks(blocks) })
+}
+
+// readUploadedBlocks closes the gap between the location's snapshot and the state-only store.
+func (h *historyCopier) readUploadedBlocks() {
+	attempt := h.attempt
+	first := attempt.complete.Tip().Header.Number + 1
+	count := min(int(attempt.stateOnly.GetMissingHistoryNumber()-first)+1, maxBodiesPerRequest)
+	attempt.isWaiting = true
+	h.env.Chain.ListShardEntries(h.env.Shard, first, count, func(entries []block.Entry, listErr error) {
+		h.env.Loop.Post(func() {
+			var blocks []store.ExportedBlock
+			h.runStep(func() (err error) {
+				if len(entries) == 0 {
+					return cmp.Or(listErr, fmt.Errorf("the orderers have no entry of block %d", first))
+				}
+				blocks, err = attempt.complete.WithContext(attempt.ctx).ReadUploadedBlocks(entries)
+				return err
+			}, func() { h.saveBlocks(blocks) })
+		})
 	})
+}
+
+func (h *historyCopier) saveBlocks(blocks []store.ExportedBlock) {
+	h.attempt.blocks = blocks
+	for index := range blocks {
+		h.attempt.complete.SaveBody(blocks[index].Entry.Header.BodyHash, blocks[index].Body, h.advance)
+	}
 }
 
 // commitNextBlock takes a task for each block, between which payments get their turns.
@@ -262,7 +330,7 @@ func (h *historyCopier) installCompleteStore() {
 		return
 	}
 	h.env.Logger.Info("installing the store with the copied history", "number", complete.Tip().Header.Number)
-	h.attempt, h.storage.isStagingReserved = nil, false
+	h.endAttempt()
 	h.storage.install(attempt.installer)
 }
 
@@ -279,8 +347,9 @@ func (h *historyCopier) discardAttempt() {
 		attempt.installer, attempt.isWaiting = nil, true
 		h.env.Loop.Go(installer.Abort, h.resumeAttempt)
 	default:
-		h.env.Logger.Warn("abandoned the copy of a peer's history", "error", attempt.failure)
-		h.attempt, h.storage.isStagingReserved, h.retryTick = nil, false, h.env.ticks+copyRetryTicks
+		h.env.Logger.Warn("abandoned the copy of the history", "error", attempt.failure)
+		h.endAttempt()
+		h.retryTick = h.env.ticks + copyRetryTicks
 		if attempt.phase == switchingStores {
 			h.storage.open(func() error { return nil })
 		}

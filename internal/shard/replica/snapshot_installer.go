@@ -37,11 +37,20 @@ func (i *snapshotInstaller) tick() {
 		return
 	}
 	i.nextTick = i.env.ticks + copyRetryTicks
-	if height := history.GetSnapshot().GetHeight(); history.GetColdHeight() == height {
+	isExpired := expireUpToSnapshot(i.env)
+	if isExpired {
 		i.install(history.GetSnapshot().GetShards()[i.env.Shard])
-	} else if history.GetRequestedHeight() < height {
-		i.requestExpiry(height)
 	}
+}
+
+// expireUpToSnapshot reports whether the cold height is that of the location's snapshot, and requests that if it is not.
+func expireUpToSnapshot(env *environment) bool {
+	history := env.view.Config.GetHistory()
+	height := history.GetSnapshot().GetHeight()
+	if history.GetColdHeight() != height && history.GetRequestedHeight() < height {
+		requestExpiry(env, height)
+	}
+	return history.GetColdHeight() == height
 }
 
 // isNeeded is false while a peer that may have the blocks is merely down, or is opening or rebuilding its store.
@@ -51,16 +60,21 @@ func (i *snapshotInstaller) isNeeded(snapshot *wire.ShardSnapshot) bool {
 		number <= i.storage.tip.Header.Number+block.Number(i.env.Tuning.RepairGap) || !i.repairer.isCoveredBy(number) {
 		return false
 	}
-	return !slices.ContainsFunc(i.env.listPeers(), func(member peers.Member) bool {
+	return !mayAnyPeerSatisfy(i.env, func(status *wire.ReplicaStatus) bool { return block.Number(status.GetNumber()) >= number })
+}
+
+// mayAnyPeerSatisfy is false only if each peer is dead or lost, or has an open store that fails predicate.
+func mayAnyPeerSatisfy(env *environment, predicate func(*wire.ReplicaStatus) bool) bool {
+	return slices.ContainsFunc(env.listPeers(), func(member peers.Member) bool {
 		if !member.IsConnected {
-			return !chain.IsAbsent(i.env.view.Config, member.Name)
+			return !chain.IsAbsent(env.view.Config, member.Name)
 		}
-		return member.Status.GetStoreId() == 0 || block.Number(member.Status.GetNumber()) >= number
+		return member.Status.GetStoreId() == 0 || predicate(member.Status)
 	})
 }
 
-func (i *snapshotInstaller) requestExpiry(height uint64) {
-	env, config := i.env, proto.CloneOf(i.env.view.Config)
+func requestExpiry(env *environment, height uint64) {
+	config := proto.CloneOf(env.view.Config)
 	env.Logger.Warn("no replica has the shard's blocks; expiring the history up to the location's snapshot in order to install that", "height", height)
 	config.History.RequestedHeight = height
 	change := &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}

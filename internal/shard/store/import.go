@@ -133,42 +133,51 @@ func readSnapshotState(ctx context.Context, location Location, chainID block.Has
 // cold. It reads the state and the entries of random and future-dated IDs. It blocks, and does nothing if snapshot
 // has no block. A failed read returns the location's own error.
 func InstallSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
-	recorder := &errorRecorder{Location: options.Location}
-	options.Location = recorder
-	err := installSnapshot(ctx, options, snapshot)
-	if errors.Is(err, ErrUnavailable) {
-		return recorder.findCause(ctx, err)
-	}
-	return err
-}
-
-func installSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
 	if snapshot.GetNumber() == 0 {
 		return nil
 	}
-	descriptor, exported, entry, err := readSnapshotState(ctx, options.Location, options.ChainID, snapshot)
+	installer, err := StageSnapshot(ctx, options, snapshot)
 	if err != nil {
 		return err
 	}
+	return installer.Finish()
+}
+
+// StageSnapshot is InstallSnapshot without the last step, Installer.Finish. snapshot must have a block.
+func StageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) (*Installer, error) {
+	recorder := &errorRecorder{Location: options.Location}
+	options.Location = recorder
+	installer, err := stageSnapshot(ctx, options, snapshot)
+	if errors.Is(err, ErrUnavailable) {
+		return nil, recorder.findCause(ctx, err)
+	}
+	return installer, err
+}
+
+func stageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) (*Installer, error) {
+	descriptor, exported, entry, err := readSnapshotState(ctx, options.Location, options.ChainID, snapshot)
+	if err != nil {
+		return nil, err
+	}
 	if descriptor.Shard != options.Shard {
-		return fmt.Errorf("snapshot %s belongs to shard %d, expected shard %d", snapshot.GetName(), descriptor.Shard, options.Shard)
+		return nil, fmt.Errorf("snapshot %s belongs to shard %d, expected shard %d", snapshot.GetName(), descriptor.Shard, options.Shard)
 	}
 	installer, err := NewInstaller(options.FS, options.Directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	options.Directory = installer.staging
 	installed := newEmptyManifest(&options)
 	installed.IndexedNumber, installed.Cold = descriptor.Number, newColdInfo(&entry, descriptor)
 	if installed.Snapshot, err = writeSnapshotFile(options.FS, options.Directory, exported, &entry); err != nil {
-		return err
+		return nil, err
 	}
 	if installed.Tables[idTree], err = index.DownloadTables(ctx, options.getTreeOptions(idTree, installed.getSeed()), installed.Cold.getTreePart(idTree)); err != nil {
-		return err
+		return nil, err
 	}
 	installed.Snapshot.IndexedEntries = installed.countIndexedEntries()
 	if err := errors.Join(installer.Append(formatSegmentName(firstSegmentID), nil), installer.Append(manifestName, installed.encode())); err != nil {
-		return err
+		return nil, err
 	}
-	return installer.Finish()
+	return installer, installer.Verify()
 }
