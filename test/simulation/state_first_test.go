@@ -32,13 +32,27 @@ func copyStateFirst(p *parameters) {
 	tuning.StateFirstBytes, tuning.MemtableEntries, tuning.SnapshotEntries = 1, 100, 200
 }
 
-// withholdHistory drops each request for a complete store, as if the history took for ever to copy.
-func (s *simulation) withholdHistory() (undo func()) {
+// dropMessages drops the messages that satisfy predicate, in addition to those that are dropped already.
+func (s *simulation) dropMessages(predicate func(proto.Message) bool) (undo func()) {
+	previous := s.network.Filter
 	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
-		request, isRequest := message.(*wire.StoreChunkRequest)
-		return s.observeMessage(from, to, message) && (!isRequest || request.GetAcceptsStateOnly())
+		return previous(from, to, message) && !predicate(message)
 	}
-	return func() { s.network.Filter = s.observeMessage }
+	return func() { s.network.Filter = previous }
+}
+
+// isReplayFromGenesis matches a request that would overtake any copy of so short a history.
+func isReplayFromGenesis(message proto.Message) bool {
+	request, isRequest := message.(*wire.BodyRequest)
+	return isRequest && request.GetFirstNumber() == 1
+}
+
+// withholdHistory drops each request for a complete store or for its first blocks, as if the history were endless.
+func (s *simulation) withholdHistory() (undo func()) {
+	return s.dropMessages(func(message proto.Message) bool {
+		request, isRequest := message.(*wire.StoreChunkRequest)
+		return isRequest && !request.GetAcceptsStateOnly() || isReplayFromGenesis(message)
+	})
 }
 
 // growHistory gives every store a snapshot.
@@ -68,8 +82,8 @@ func (s *simulation) requireHistoryHolders(expected ...string) {
 	}
 }
 
-// submitAndWait returns the last receipt of one attempt.
-func (s *simulation) submitAndWait(gateway *machine, operation *block.Operation) (last receipt.Receipt) {
+// submitThroughGateway returns the last receipt of one attempt.
+func (s *simulation) submitThroughGateway(gateway *machine, operation *block.Operation) (last receipt.Receipt) {
 	current := s.submitBatch(gateway, []*block.Operation{operation}, receipt.Options{Wait: receipt.WaitFinal, Timeout: 10 * time.Second})[0]
 	if s.runUntil(progressTimeout, func() bool { return current.isFinished }); current.isFinished {
 		last = current.receipts[len(current.receipts)-1].Receipt
@@ -86,7 +100,7 @@ func TestStateOnlyReplicasKeepAShardPayingAndExecuteNothingTwice(t *testing.T) {
 			s.timeOrderedIDShare = share
 			transfer := &block.Operation{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}
 			s.waitUntilResolved(func() string {
-				if answer := s.submitAndWait(s.nodes[0], transfer); !answer.Status.IsOrdered() {
+				if answer := s.submitThroughGateway(s.nodes[0], transfer); !answer.Status.IsOrdered() {
 					return fmt.Sprintf("the first transfers get %+v", answer)
 				}
 				return ""
@@ -109,7 +123,7 @@ func TestStateOnlyReplicasKeepAShardPayingAndExecuteNothingTwice(t *testing.T) {
 		restartThird := s.crash(victims[2])
 		s.requireFinality(gateway, []block.ShardID{0})
 		for _, transfer := range oldTransfers {
-			if answer := s.submitAndWait(gateway, transfer); answer.Status != receipt.StatusRefused || answer.Refusal != receipt.RefusalUnavailable {
+			if answer := s.submitThroughGateway(gateway, transfer); answer.Status != receipt.StatusRefused || answer.Refusal != receipt.RefusalUnavailable {
 				s.failf("the resend of %v gets %+v, expected a refusal as unavailable", transfer.ID, answer)
 			}
 		}
@@ -144,10 +158,7 @@ func TestShardWithoutAMajorityIsRepairedBeforeItsHistoryIsCopied(t *testing.T) {
 		allowHistory()
 		s.waitUntilEmptied(victims...)
 		restart()
-	}, copyStateFirst, func(p *parameters) {
-		// A short history is replayed beside the copy, which a bare majority needs sooner.
-		p.localRetention, p.shardTuning.ChunkBytes = time.Hour, 0
-	})
+	}, copyStateFirst, func(p *parameters) { p.localRetention = time.Hour })
 }
 
 func TestStateOnlyReplicasTakeTheHistoryFromTheLocationIfNoPeerHasIt(t *testing.T) {
@@ -192,6 +203,7 @@ func TestCrashAtEveryWriteOfAStateFirstCopy(t *testing.T) {
 		s.startClients()
 		s.requireRecovery()
 		s.growHistory()
+		defer s.dropMessages(isReplayFromGenesis)()
 		victim := s.listReplicas(0)[2]
 		for faultIndex, remaining := 0, -1; remaining < 0 && s.failure == nil; faultIndex++ {
 			s.emptyReplica(victim)
@@ -225,6 +237,7 @@ func TestPreviousClusterVersionCopiesWholeStores(t *testing.T) {
 	for activeVersion, expectsStateFirst := range map[uint32]bool{version.V5 - 1: false, version.V5: true} {
 		runLossScenario(t, func(s *simulation) {
 			s.growHistory()
+			defer s.dropMessages(isReplayFromGenesis)()
 			s.emptyReplica(s.listReplicas(0)[1])
 			if s.requireRecovery(); s.coverage[historyCopyMessage] > 0 != expectsStateFirst {
 				s.failf("cluster version %d has copied %d histories after their state", activeVersion, s.coverage[historyCopyMessage])

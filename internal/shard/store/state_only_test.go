@@ -141,10 +141,10 @@ func TestStateOnlyStoreCountsNoMissingLateDebitAsZero(t *testing.T) {
 	t.Parallel()
 	const blockCount, missingCount = 24, 12
 	for _, firstLate := range []int{1, 11, 12, 14, 20} {
-		h, expected := newLateDebitHistory(blockCount, firstLate)
+		h, expected := newLateDebitHistory(blockCount, firstLate, 24*time.Hour)
 		f := newSourceAt(t, h, missingCount).copyStateFirst(missingCount)
 		f.commitThrough(blockCount)
-		actual, err := f.store.WithContext(t.Context()).ReadOrderedDay(&h.blocks[blockCount-1].entry, 0)
+		actual, err := f.store.WithContext(t.Context()).ReadOrderedPeriod(&h.blocks[blockCount-1].entry, block.Cycle{})
 		if firstLate <= missingCount {
 			requireError(t, err, ErrUnavailable)
 		} else if err != nil || !maps.Equal(actual.LateDebits, expected) {
