@@ -232,6 +232,42 @@ func TestCrashAtEveryWriteOfAStateFirstCopy(t *testing.T) {
 	}
 }
 
+func TestSwitchToTheCompleteStoreKeepsTheAcknowledgedBodies(t *testing.T) {
+	t.Parallel()
+	runLossScenario(t, func(s *simulation) {
+		s.growHistory()
+		victim, holdsHistory, dropsBodies := s.listReplicas(0)[2], true, false
+		findReport := func() *wire.ReplicaReport { return wire.IndexReports(s.collectReports(), s.shardCount)[0][victim.name] }
+		// The source lists its files before it has the bodies, and nobody sends those again.
+		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+			request, _ := message.(*wire.StoreChunkRequest)
+			_, isBody := message.(*wire.BlockBody)
+			isHeld := holdsHistory && request.GetFileIndex() > 0 && !request.GetAcceptsStateOnly()
+			return s.observeMessage(from, to, message) && !isHeld && !isReplayFromGenesis(message) && (!dropsBodies || !isBody || to != victim.name)
+		}
+		s.emptyReplica(victim)
+		s.waitForStateOnlyReplicas(1)
+		s.runFor(time.Second)
+		resume, payer := s.pause(s.provers...), block.NewAccountID(0, 1, s.shardCount)
+		s.submitBatch(s.listReplicas(0)[0], []*block.Operation{{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}}, receipt.Options{Timeout: time.Second})
+		s.runFor(time.Second)
+		orderedNumber := findReport().GetNumber()
+		holdsHistory, dropsBodies = false, true
+		s.waitUntilResolved(func() string {
+			if report := findReport(); report.GetState() != wire.ReplicaReady {
+				return fmt.Sprintf("the copy of the history has not ended: %v", report)
+			}
+			return ""
+		})
+		resume()
+		s.runFor(5 * time.Second)
+		if report := findReport(); report.GetNumber() <= orderedNumber {
+			s.failf("the report is %v, expected the acknowledged block %d", report, orderedNumber+1)
+		}
+		s.network.Filter = s.observeMessage
+	}, copyStateFirst, func(p *parameters) { p.shardTuning.ChunkBytes = 0 })
+}
+
 func TestPreviousClusterVersionCopiesWholeStores(t *testing.T) {
 	t.Parallel()
 	for activeVersion, expectsStateFirst := range map[uint32]bool{version.V5 - 1: false, version.V5: true} {
