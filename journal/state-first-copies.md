@@ -42,9 +42,25 @@ If every complete copy is gone, the replicas would have stayed state-only for ev
 
 ## Measurements
 
-MEASUREMENTS
+`BenchmarkNewReplica` times a new store from its first file to the source's tip, and counts the bytes that a network would carry. It has no network and no pacing. Three alternating runs on two
+busy cores of a shared EPYC virtual machine, with blocks of 4,000 transfers, UUIDv7 IDs and the files probably in the page cache:
+
+| Accounts | Transfers | Whole store, as before | State first | Blocks replayed |
+| --- | --- | --- | --- | --- |
+| 625,000 | 4 million | 339 MB, 0.50–0.56 s | 17 MB, 0.16–0.18 s | 49 |
+| 625,000 | 32 million | 2,742 MB, 3.1–3.7 s | 28 MB, 0.61–0.63 s | 123 |
+| 15.6 million, as in the target | 32 million | 3,051 MB, 7.5–8.3 s | 954 MB, 15.1–16.7 s | 4,500 |
+
+The last row was a surprise: with a large state and a short history, and no link to wait for, the state first takes twice as long. Its snapshot was 18 million transfers old, and
+a replay indexes each block again. That time is bounded, since a snapshot follows at most about 23 million transfers, while the whole copy grows with the history. But the threshold of 1 GiB should grow with
+the state, and a fresh snapshot, which the first table rejects, may deserve a measurement.
+
+Not measured: the goal of 60 s over a real network, and the p99 of payments during either copy or the switch.
 
 ## Tests
 
 `internal/shard/store/state_only_test.go` compares every kind of read with the full history, and crashes at every write. `test/simulation/state_first_test.go` withholds the history through two
 moves and a repair, lets a state-only replica lead, and crashes at every write of both copies. Every second seed of the other simulations copies the state first.
+With the missing span hidden from the duplicate check, the simulation executes a resend twice, and without the move of the saved bodies it loses an acknowledged one.
+
+Two tests first failed because so short a history is replayed from the genesis before any copy ends. They now drop that request.
