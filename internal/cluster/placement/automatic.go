@@ -22,9 +22,8 @@ func StepAutomaticMoves(config *wire.Config, survey *Survey, excluded []string) 
 	moveCount := 0
 	for shard, current := range config.GetPlacements() {
 		isSurveyed := survey != nil && proto.Equal(current, survey.config.GetPlacements()[shard])
-		if isSurveyed && HasHistoryHolders(current) {
-			observed := &survey.observations[shard]
-			updateHistoryHolders(config, current, nil, func(node string) bool { return !observed.hasReachedTip(node) }, observed)
+		if isSurveyed {
+			maybeReleaseHistoryHolders(config, current, &survey.observations[shard])
 		}
 		switch {
 		case !IsAutomatic(current):

@@ -1,9 +1,7 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -15,6 +13,9 @@ import (
 
 // HasHistoryHolders reports whether former hosts keep their copies of the placement's shard.
 func HasHistoryHolders(current *wire.Placement) bool { return len(current.GetHistoryHolders()) > 0 }
+
+// NeedsSurvey reports whether AdvanceMoves could change the placement.
+func NeedsSurvey(current *wire.Placement) bool { return IsMoving(current) || HasHistoryHolders(current) }
 
 // updateHistoryHolders adds removed, the hosts that current has just lost, or else releases all holders. A lost node has no copy to keep.
 func updateHistoryHolders(config *wire.Config, current *wire.Placement, removed []string, isLagging func(node string) bool, observed *observation) {
@@ -28,13 +29,16 @@ func updateHistoryHolders(config *wire.Config, current *wire.Placement, removed 
 	})
 }
 
-// DescribeHistoryHolders says, as AdvanceMoves does, what each shard with history holders waits for.
-func DescribeHistoryHolders(config *wire.Config) (obstacles []string) {
-	for shard, current := range config.GetPlacements() {
-		if HasHistoryHolders(current) {
-			obstacles = append(obstacles, fmt.Sprintf("shard %d: the copies on %s stay until a majority of the replicas has the history",
-				shard, strings.Join(current.GetHistoryHolders(), ", ")))
-		}
+func maybeReleaseHistoryHolders(config *wire.Config, current *wire.Placement, observed *observation) {
+	if HasHistoryHolders(current) {
+		updateHistoryHolders(config, current, nil, func(node string) bool { return !observed.hasReachedTip(node) }, observed)
 	}
-	return obstacles
+}
+
+// wouldSwapLoseHistoryMajority reports whether a move would replace a working, complete replica and leave most replicas state-only. One
+// failure could then leave no leader that accepts every operation. The wait delays no repair, since that cancels a move in phase 1.
+func wouldSwapLoseHistoryMajority(current *wire.Placement, observed *observation) bool {
+	isStateOnly := func(node string) bool { return observed.reports[node].GetMissingHistoryNumber() > 0 }
+	return observed.reports[current.GetOutgoing()].GetState() == wire.ReplicaReady && isStateOnly(current.GetLearners()[0]) &&
+		!hasMajority(listReplicasAfterMove(current), isStateOnly)
 }

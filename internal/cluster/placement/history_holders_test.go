@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -17,10 +18,13 @@ func newSingleShardView(current *wire.Placement) *chain.View {
 	return &chain.View{Config: config, Shards: []chain.ShardStatus{{Leader: "a", Epoch: 1, Number: 100, Height: 300}}}
 }
 
-// surveyReplicas has a, b and c at the tip.
+// surveyReplicas has every node at the tip that is not absent.
 func surveyReplicas(view *chain.View, stateOnlyNodes ...string) *Survey {
 	var reports []*wire.ReplicaReport
-	for _, node := range []string{"a", "b", "c"} {
+	for _, node := range []string{"a", "b", "c", "d"} {
+		if chain.IsAbsent(view.Config, node) {
+			continue
+		}
 		report := &wire.ReplicaReport{Node: node, State: wire.ReplicaReady, Leading: node == "a", Epoch: 1, Number: 100, ConfigVersion: 3}
 		if slices.Contains(stateOnlyNodes, node) {
 			report.State, report.MissingHistoryNumber = wire.ReplicaCopyingHistory, 90
@@ -71,14 +75,49 @@ func TestHistoryHolderOutlastsALaterMoveAndDelaysItsOwnRemoval(t *testing.T) {
 	}
 }
 
-func TestStateOnlySurvivorDoesNotProveThatTheBlocksSurvive(t *testing.T) {
+func TestStateOnlySurvivorCountsOnlyAfterAnotherCopyOrTheLocation(t *testing.T) {
 	view := newSingleShardView(&wire.Placement{Replicas: []string{"a", "b", "c"}, HistoryHolders: []string{"d"}})
-	for holderNumber, expectsError := range map[uint64]bool{0: true, 89: true, 90: false} {
+	for _, test := range []struct {
+		holderNumber   uint64
+		uploadedHeight block.Height
+		expectsError   bool
+	}{{0, 0, true}, {89, 269, true}, {90, 0, false}, {0, 270, false}} {
 		reports := []*wire.ReplicaReport{
-			{Node: "c", State: wire.ReplicaCopyingHistory, Number: 100, MissingHistoryNumber: 90}, {Node: "d", State: wire.ReplicaCatchingUp, Number: holderNumber},
+			{Node: "c", State: wire.ReplicaCopyingHistory, Number: 100, MissingHistoryNumber: 90, MissingHistoryHeight: 270},
+			{Node: "d", State: wire.ReplicaCatchingUp, Number: test.holderNumber},
 		}
-		if err := CheckTipsSurvive(view, []string{"a", "b"}, reports, 0); (err != nil) != expectsError {
-			t.Errorf("with the history up to block %d, the error is %v, expected one: %t", holderNumber, err, expectsError)
+		if err := CheckTipsSurvive(view, []string{"a", "b"}, reports, test.uploadedHeight); (err != nil) != test.expectsError {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+// The nodes take no step by themselves while over a third of them are silent, as those that are being removed may be.
+func TestOperatorsStepReleasesHistoryHolders(t *testing.T) {
+	view := newSingleShardView(&wire.Placement{Replicas: []string{"a", "b", "c"}, HistoryHolders: []string{"d", "e"}})
+	if obstacles := AdvanceMoves(view.Config, surveyReplicas(view, "b", "c")); len(obstacles) != 1 || !chain.HostsShard(view.Config, 0, "e") {
+		t.Errorf("the obstacles are %q and the placement is %v, expected a wait for the history", obstacles, view.Config.GetPlacements()[0])
+	}
+	if obstacles := AdvanceMoves(view.Config, surveyReplicas(view, "c")); len(obstacles) != 0 || NeedsSurvey(view.Config.GetPlacements()[0]) {
+		t.Errorf("the obstacles are %q and the placement is %v, expected no history holder", obstacles, view.Config.GetPlacements()[0])
+	}
+}
+
+func TestWorkingReplicaIsNotSwappedForASecondStateOnlyOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		stateOnlyNodes []string
+		presence       wire.Presence
+		expectsSwap    bool
+	}{
+		"the first state-only replica": {stateOnlyNodes: []string{"d"}, expectsSwap: true},
+		"the second":                   {stateOnlyNodes: []string{"b", "d"}},
+		"for a dead node":              {stateOnlyNodes: []string{"b", "d"}, presence: wire.Presence_PRESENCE_DEAD, expectsSwap: true},
+		"for a state-only replica":     {stateOnlyNodes: []string{"b", "c", "d"}, expectsSwap: true},
+	} {
+		view := newSingleShardView(&wire.Placement{Replicas: []string{"a", "b", "c"}, Learners: []string{"d"}, Outgoing: "c"})
+		chain.FindNode(view.Config, "c").Presence = test.presence
+		if AdvanceMoves(view.Config, surveyReplicas(view, test.stateOnlyNodes...)); chain.IsReplica(view.Config, 0, "d") != test.expectsSwap {
+			t.Errorf("%s: the placement is %v, expected a swap: %t", name, view.Config.GetPlacements()[0], test.expectsSwap)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -55,11 +56,17 @@ func isLeaving(config *wire.Config, node string) bool {
 	return chain.FindNode(config, node).GetDraining() || chain.IsAbsent(config, node)
 }
 
-// AdvanceMoves takes each move to its next phase where that is safe, and says what the others wait for. config must be a copy of
-// the current configuration, whose placements have not changed since survey began.
+// AdvanceMoves takes each move to its next phase and releases history holders where that is safe, and says what the other shards
+// wait for. config must be a copy of the current configuration, whose placements have not changed since survey began.
 func AdvanceMoves(config *wire.Config, survey *Survey) (obstacles []string) {
-	for shard := range config.GetPlacements() {
-		if obstacle := advanceMove(config, shard, &survey.observations[shard], nil); obstacle != "" {
+	for shard, current := range config.GetPlacements() {
+		observed := &survey.observations[shard]
+		maybeReleaseHistoryHolders(config, current, observed)
+		obstacle := advanceMove(config, shard, observed, nil)
+		if holders := config.GetPlacements()[shard].GetHistoryHolders(); obstacle == "" && len(holders) > 0 {
+			obstacle = fmt.Sprintf("the copies on %s stay until a majority of the replicas has the history", strings.Join(holders, ", "))
+		}
+		if obstacle != "" {
 			obstacles = append(obstacles, fmt.Sprintf("shard %d: %s", shard, obstacle))
 		}
 	}
@@ -88,6 +95,8 @@ func trySwap(config *wire.Config, placement *wire.Placement, observed *observati
 		endMove(placement)
 	case !observed.hasReachedTip(incoming):
 		return observed.describeLag(incoming)
+	case wouldSwapLoseHistoryMajority(placement, observed):
+		return incoming + " is copying the history"
 	case observed.tip.Leader == placement.GetOutgoing():
 		return placement.GetOutgoing() + " has not yet handed over its leadership"
 	default:

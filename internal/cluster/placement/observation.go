@@ -72,7 +72,7 @@ func (s *Survey) hasLaggingHost() bool {
 		for node, report := range observed.reports {
 			// A leader reports the version of its oldest unsaved block, which a backlog can hold for longer than the polls last.
 			isCurrent := observed.hasReachedTip(node) || report.GetLeading() && observed.hasTipBlock(node)
-			if (IsMoving(current) || HasHistoryHolders(current)) && report.IsCurrent() && !isCurrent {
+			if NeedsSurvey(current) && report.IsCurrent() && !isCurrent {
 				return true
 			}
 		}

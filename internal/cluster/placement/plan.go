@@ -22,7 +22,7 @@ func PlanMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount 
 			endMove(current)
 		}
 		projected[shard] = &wire.Placement{Replicas: listReplicasAfterMove(current)}
-		if IsMoving(current) || HasHistoryHolders(current) {
+		if NeedsSurvey(current) {
 			remainingCount++
 		}
 		if isCopying(current) {

@@ -37,7 +37,8 @@ func CheckTipsSurvive(view *chain.View, lostNodes []string, reports []*wire.Repl
 			switch report := shardReports[node]; {
 			case report == nil || report.GetState() == wire.ReplicaOpening:
 				heldNumber = tip.Number
-			case block.Number(report.GetMissingHistoryNumber()) <= heldNumber: // A state-only copy only continues another.
+			// A state-only copy only continues another one, or the location.
+			case block.Number(report.GetMissingHistoryNumber()) <= heldNumber || block.Height(report.GetMissingHistoryHeight()) <= uploadedHeight:
 				heldNumber = max(heldNumber, block.Number(report.GetNumber()))
 			}
 		}

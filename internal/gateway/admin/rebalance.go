@@ -57,7 +57,7 @@ type cachedSurvey struct {
 // stepRebalance modifies config, whose placements must be the chain's current ones, by one safe step.
 func (s *Service) stepRebalance(ctx context.Context, config *wire.Config, last *cachedSurvey) (*pollardv1.StepResponse, error) {
 	progress := new(pollardv1.StepResponse)
-	if slices.ContainsFunc(config.GetPlacements(), placement.IsMoving) {
+	if slices.ContainsFunc(config.GetPlacements(), placement.NeedsSurvey) {
 		members := &wire.Config{Nodes: config.GetNodes(), Placements: config.GetPlacements()}
 		// Equal placements are not sufficient: a move may have been cancelled and started again.
 		if !proto.Equal(members, last.members) || !s.Changes.isUnchanged(placementsTarget, last.configVersion, config.GetVersion()) {
@@ -72,7 +72,6 @@ func (s *Service) stepRebalance(ctx context.Context, config *wire.Config, last *
 			*last = cachedSurvey{} // A repair can also conflict with a later tip.
 		}
 	}
-	progress.WaitingFor = append(progress.WaitingFor, placement.DescribeHistoryHolders(config)...)
 	remainingCount, err := placement.PlanMoves(config, s.chain.View().Shards)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())

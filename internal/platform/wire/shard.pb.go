@@ -1889,8 +1889,9 @@ type ReplicaReport struct {
 	ReachesLeader bool `protobuf:"varint,12,opt,name=reaches_leader,json=reachesLeader,proto3" json:"reaches_leader,omitempty"`
 	// That leader's problem, for a node that receives no report from it.
 	LeaderProblem string `protobuf:"bytes,13,opt,name=leader_problem,json=leaderProblem,proto3" json:"leader_problem,omitempty"`
-	// See ReplicaStatus.
+	// See ReplicaStatus. The height is that block's.
 	MissingHistoryNumber uint64 `protobuf:"varint,14,opt,name=missing_history_number,json=missingHistoryNumber,proto3" json:"missing_history_number,omitempty"`
+	MissingHistoryHeight uint64 `protobuf:"varint,15,opt,name=missing_history_height,json=missingHistoryHeight,proto3" json:"missing_history_height,omitempty"`
 	// Set in one report of each node.
 	Storage *StorageReport `protobuf:"bytes,30,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Set on request, if the store is open.
@@ -2025,6 +2026,13 @@ func (x *ReplicaReport) GetLeaderProblem() string {
 func (x *ReplicaReport) GetMissingHistoryNumber() uint64 {
 	if x != nil {
 		return x.MissingHistoryNumber
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetMissingHistoryHeight() uint64 {
+	if x != nil {
+		return x.MissingHistoryHeight
 	}
 	return 0
 }
@@ -2344,7 +2352,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"T\n" +
 	"\vReportReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xee\x04\n" +
+	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xa4\x05\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2360,7 +2368,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x12%\n" +
 	"\x0ereaches_leader\x18\f \x01(\bR\rreachesLeader\x12%\n" +
 	"\x0eleader_problem\x18\r \x01(\tR\rleaderProblem\x124\n" +
-	"\x16missing_history_number\x18\x0e \x01(\x04R\x14missingHistoryNumber\x125\n" +
+	"\x16missing_history_number\x18\x0e \x01(\x04R\x14missingHistoryNumber\x124\n" +
+	"\x16missing_history_height\x18\x0f \x01(\x04R\x14missingHistoryHeight\x125\n" +
 	"\astorage\x18\x1e \x01(\v2\x1b.pollard.wire.StorageReportR\astorage\x128\n" +
 	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\x120\n" +
 	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\"k\n" +

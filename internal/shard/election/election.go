@@ -222,6 +222,8 @@ func computeRank(input *Input, prefersWarm bool) int {
 		switch voter := &input.Voters[index]; {
 		case voter.Name == successor && voter.Status.GetWarm():
 			return -1
+		case voter.Status.GetMissingHistoryNumber() > 0:
+			return 3*len(input.Voters) + index
 		case voter.Status.GetAvoidsLeading() || voter.Status.GetLacksProver() || detector.IsOutlier(voter.Latency, lowestLatency):
 			return 2*len(input.Voters) + index
 		case prefersWarm && !voter.Status.GetWarm():

@@ -99,7 +99,7 @@ func (s *testShard) run(duration time.Duration) string {
 // TestScenarios runs the files in testdata. Each command may have these arguments, and then runs for=DURATION:
 //
 //	start replicas=(a,b,c)   creates the shard, the preferred leader first
-//	set NAME down | up | restart | stopping | avoids-leading | stalled | no-chain | warm | latency=D | lacks-prover=B | eligible=B | cut=(NAMES)
+//	set NAME down | up | restart | stopping | avoids-leading | state-only | stalled | no-chain | warm | latency=D | lacks-prover=B | eligible=B | cut=(NAMES)
 //	wait [chain-electing=B] [step-delay=D]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -124,6 +124,8 @@ func TestScenarios(t *testing.T) {
 					r.isStopping, r.member.Status.AvoidsLeading = true, true
 				case "avoids-leading":
 					r.member.Status.AvoidsLeading = true
+				case "state-only":
+					r.member.Status.AvoidsLeading, r.member.Status.MissingHistoryNumber = true, 1
 				case "warm":
 					r.member.Status.Warm = true
 				case "chain-electing":

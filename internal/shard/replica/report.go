@@ -19,13 +19,17 @@ const reportDelayTicks = 15
 func (r *Replica) CreateReport() *wire.ReplicaReport {
 	env, status, summary := r.env, r.env.getStatus(), r.summarizeBacklog()
 	leaderStatus := r.findLeaderStatus()
-	return &wire.ReplicaReport{
+	report := &wire.ReplicaReport{
 		Node: env.Name, Shard: uint32(env.Shard), State: r.describeState(), Problem: r.describeProblem(summary),
 		Epoch: uint64(status.Epoch), Number: uint64(r.storage.tip.Header.Number), AppliedHeight: uint64(r.storage.applied.Height),
 		InboxLag: status.InboxEnd - status.InboxCursor, ConfigVersion: summary.ConfigVersion,
 		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
-		ReachesLeader: leaderStatus != nil, LeaderProblem: leaderStatus.GetProblem(), MissingHistoryNumber: uint64(r.storage.getMissingHistoryNumber()),
+		ReachesLeader: leaderStatus != nil, LeaderProblem: leaderStatus.GetProblem(),
 	}
+	if current := r.storage.store; current != nil {
+		report.MissingHistoryNumber, report.MissingHistoryHeight = uint64(current.GetMissingHistoryNumber()), uint64(current.GetMissingHistoryHeight())
+	}
+	return report
 }
 
 // findLeaderStatus returns the status of the connected peer that leads the epoch, or nil if this replica cannot relay to one.

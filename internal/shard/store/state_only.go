@@ -19,8 +19,16 @@ const defaultStateFirstBytes = 1 << 30
 // GetMissingHistoryNumber returns the newest block that a state-only store lacks, and 0 for any other store.
 func (s *Store) GetMissingHistoryNumber() block.Number { return s.cold.Load().getMissingNumber() }
 
+// GetMissingHistoryHeight returns the height of block GetMissingHistoryNumber, or 0.
+func (s *Store) GetMissingHistoryHeight() block.Height {
+	if cold := s.cold.Load(); cold.getMissingNumber() > 0 {
+		return cold.Height
+	}
+	return 0
+}
+
 func (c *coldInfo) getMissingNumber() block.Number {
-	if spans := c.Spans[historyTree]; len(spans) > 0 && spans[0].IsMissing {
+	if spans := c.Spans[historyTree]; len(spans) > 0 && spans[0].IsMissing() {
 		return c.Number
 	}
 	return 0

@@ -39,8 +39,6 @@ type Span struct {
 	// KeyRanges bound the entries of all descendants. EntryCount is the size of the span's own table.
 	KeyRanges  KeyRanges
 	EntryCount int
-	// IsMissing marks a result of NewMissingSpan, which has no descriptor.
-	IsMissing bool `json:",omitempty"`
 }
 
 type spanDescriptor struct {
@@ -113,7 +111,7 @@ func (c *coldClient) getDescriptor(span *Span) (*spanDescriptor, error) {
 	if c == nil {
 		return nil, errLocalOnly
 	}
-	if span.IsMissing {
+	if span.IsMissing() {
 		return nil, NewUnavailableError("this replica has not yet copied the history up to block %d", span.LastNumber)
 	}
 	load, _ := c.descriptors.LoadOrStore(span.Name, sync.OnceValues(func() (*spanDescriptor, error) { return c.readDescriptor(span) }))
