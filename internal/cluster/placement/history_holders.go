@@ -15,7 +15,9 @@ import (
 func HasHistoryHolders(current *wire.Placement) bool { return len(current.GetHistoryHolders()) > 0 }
 
 // NeedsSurvey reports whether AdvanceMoves could change the placement.
-func NeedsSurvey(current *wire.Placement) bool { return IsMoving(current) || HasHistoryHolders(current) }
+func NeedsSurvey(current *wire.Placement) bool {
+	return IsMoving(current) || HasHistoryHolders(current)
+}
 
 // updateHistoryHolders adds removed, the hosts that current has just lost, or else releases all holders. A lost node has no copy to keep.
 func updateHistoryHolders(config *wire.Config, current *wire.Placement, removed []string, isLagging func(node string) bool, observed *observation) {

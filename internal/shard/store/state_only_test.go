@@ -24,7 +24,7 @@ func (f *fixture) takeSnapshotAt(number int) {
 	f.t.Helper()
 	f.commitThrough(number)
 	f.scheduler.RunFor(time.Second)
-	f.store.entriesSinceSnapshot++
+	f.store.snapshot.entryCount++
 	f.store.forceSnapshot()
 	f.scheduler.RunFor(time.Second)
 	if actual := f.store.catalog.current.Snapshot.Number; actual != block.Number(number) {
