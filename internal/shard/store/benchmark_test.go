@@ -38,25 +38,6 @@ func BenchmarkReplica(b *testing.B) {
 	}
 }
 
-// BenchmarkSnapshot measures the commits of a shard with a 64th of a billion accounts while it takes one snapshot after another.
-func BenchmarkSnapshot(b *testing.B) {
-	r := newReplicaBenchmark(b, 15_625_000, 0)
-	blocks := make([]testBlock, b.N)
-	for index := range blocks {
-		blocks[index] = r.buildBlock(4000)
-	}
-	for index := range blocks {
-		r.runOnLoop(func(done func()) { r.storeBlock(&blocks[index], done) })
-		r.options.Loop.Post(r.store.forceSnapshot)
-		time.Sleep(20 * time.Millisecond)
-	}
-	r.runOnLoop(r.store.Close)
-	slices.Sort(r.commitTimes)
-	b.ReportMetric(r.commitTimes[len(r.commitTimes)/2].Seconds()*1000, "commit-p50-ms")
-	b.ReportMetric(slices.Max(r.commitTimes).Seconds()*1000, "commit-max-ms")
-	b.ReportMetric(0, "ns/op")
-}
-
 // requestKeys is one shard's part of a request with 1,000 transfers.
 const requestKeys = 16
 

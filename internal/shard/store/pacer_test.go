@@ -86,9 +86,9 @@ func BenchmarkBlocksDuringMerge(b *testing.B) {
 	r.runOnLoop(r.store.Close)
 }
 
-// BenchmarkBlocksDuringSnapshot is BenchmarkBlocksDuringMerge for snapshots of a shard of 6.25 million accounts.
+// BenchmarkBlocksDuringSnapshot is BenchmarkBlocksDuringMerge for snapshots of a shard of 15.6 million accounts, a 64th of a billion.
 func BenchmarkBlocksDuringSnapshot(b *testing.B) {
-	r := newReplicaBenchmark(b, 6_250_000, 100)
+	r := newReplicaBenchmark(b, 15_625_000, 100)
 	for _, mode := range []string{"none", "snapshots"} {
 		b.Run(mode, func(b *testing.B) {
 			blocks := r.buildBlocks(b.N)

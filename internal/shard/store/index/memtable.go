@@ -2,16 +2,17 @@ package index
 
 import (
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 const (
 	// maxLoadFactor is the average chain length above which a memtable is rehashed, which blocks its caller.
 	maxLoadFactor    = 2
 	chunkEntries     = 2048
-	linkBatchEntries = 128
+	linkBatchEntries = 32
 )
 
 // memtable holds entries in insertion order under a chained hash table. Its chunks and buckets contain no
@@ -48,13 +49,18 @@ func (m *memtable) getLink(index uint32) *uint32 {
 	return &m.chunks[index/chunkEntries].links[index%chunkEntries]
 }
 
-func (m *memtable) getBucket(key uint64) *uint32 {
+func (m *memtable) getBucketIndex(key uint64) uint32 {
 	index, _ := bits.Mul64(key*hashMultiplier, uint64(len(m.buckets)))
-	return &m.buckets[index]
+	return uint32(index)
 }
 
 func (m *memtable) addEntries(entries []Entry) {
-	linkedCount := m.count
+	if count := int(m.count) + len(entries); count > maxLoadFactor*len(m.buckets) {
+		m.buckets = make([]uint32, count)
+		for index, chunk := range m.listChunks() {
+			m.linkEntries(uint32(index*chunkEntries), chunk)
+		}
+	}
 	for index := range entries {
 		m.keyRanges.add(entries[index].Key)
 	}
@@ -63,31 +69,24 @@ func (m *memtable) addEntries(entries []Entry) {
 			m.chunks = append(m.chunks, chunkPool.Get().(*memtableChunk))
 		}
 		count := copy(m.chunks[len(m.chunks)-1].entries[m.count%chunkEntries:], entries)
+		m.linkEntries(m.count, entries[:count])
 		entries, m.count = entries[count:], m.count+uint32(count)
-	}
-	if int(m.count) > maxLoadFactor*len(m.buckets) {
-		m.buckets, linkedCount = make([]uint32, m.count), 0
-	}
-	for ; linkedCount < m.count; linkedCount += linkBatchEntries {
-		m.linkEntries(linkedCount, min(linkBatchEntries, m.count-linkedCount))
 	}
 }
 
-// linkEntries adds count entries from index first to their chains. It first loads their buckets in a loop
-// without stores or dependencies, so that the cache misses overlap.
-func (m *memtable) linkEntries(first, count uint32) {
-	var buckets [linkBatchEntries]*uint32
-	for offset := range count {
-		buckets[offset] = m.getBucket(m.getEntry(first + offset).Key)
+// linkEntries adds entries, which one chunk has from index first on, to their chains. It prefetches each batch's buckets while
+// it links the previous batch.
+func (m *memtable) linkEntries(first uint32, entries []Entry) {
+	var buffer [chunkEntries]uint32
+	buckets, links := buffer[:len(entries)], m.chunks[first/chunkEntries].links[first%chunkEntries:]
+	for offset := range entries {
+		buckets[offset] = m.getBucketIndex(entries[offset].Key)
 	}
-	var sum uint32
-	for _, bucket := range buckets[:count] {
-		sum += *bucket
-	}
-	runtime.KeepAlive(sum)
-	for offset, bucket := range buckets[:count] {
-		index := first + uint32(offset)
-		*m.getLink(index), *bucket = *bucket, index+1
+	for offset, bucket := range buckets {
+		if offset%linkBatchEntries == 0 {
+			prefetch.Items(m.buckets, buckets[min(offset+linkBatchEntries, len(buckets)):min(offset+2*linkBatchEntries, len(buckets))])
+		}
+		links[offset], m.buckets[bucket] = m.buckets[bucket], first+uint32(offset)+1
 	}
 }
 
@@ -97,7 +96,7 @@ func (m *memtable) appendEntries(result []Entry, key, first, last uint64) []Entr
 		return result
 	}
 	start := len(result)
-	for link := *m.getBucket(key); link != 0; link = *m.getLink(link - 1) {
+	for link := m.buckets[m.getBucketIndex(key)]; link != 0; link = *m.getLink(link - 1) {
 		entry := m.getEntry(link - 1)
 		if entry.Number < first {
 			break
@@ -115,6 +114,14 @@ func (m *memtable) copyEntries(destination []Entry) {
 	for index, chunk := range m.chunks {
 		copy(destination[index*chunkEntries:], chunk.entries[:])
 	}
+}
+
+// listChunks returns the entries in insertion order, without a copy.
+func (m *memtable) listChunks() (chunks [][]Entry) {
+	for index, chunk := range m.chunks {
+		chunks = append(chunks, chunk.entries[:min(chunkEntries, int(m.count)-index*chunkEntries)])
+	}
+	return chunks
 }
 
 // removeEntries empties the memtable. It keeps the buckets and releases the chunks.
