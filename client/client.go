@@ -120,7 +120,7 @@ func (c *Client) Call(ctx context.Context, request func(ctx context.Context, con
 // service is the generated client. Its method expressions are the arguments of callUnary.
 type service = pollardv1connect.LedgerServiceClient
 
-// callUnary runs an idempotent RPC with retries, first on the leader of the shard of account.
+// callUnary runs an idempotent RPC with retries, first on a near node, which is the leader of the shard of account if possible.
 func callUnary[Request, Response any](ctx context.Context, c *Client, account uint64,
 	method func(service, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {

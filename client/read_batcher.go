@@ -14,6 +14,8 @@ import (
 const (
 	// maxConcurrentReads is the number of requests to one node beyond which single reads are merged.
 	maxConcurrentReads = 2
+	// maxMergeDelay bounds the wait for one of those requests to end, which between regions takes a round trip.
+	maxMergeDelay = 5 * time.Millisecond
 	// mergedReadTimeout is the time after which a merged request is repeated for each shard apart, so
 	// that a stalled shard does not withhold the other shards' results.
 	mergedReadTimeout = 250 * time.Millisecond
@@ -32,6 +34,8 @@ type readQueue[Query, Result any] struct {
 	mutex       sync.Mutex
 	reads       []*singleRead[Query, Result]
 	workerCount int
+	// delayTimer, if not nil, sends reads unless a worker takes them first.
+	delayTimer *time.Timer
 }
 
 type singleRead[Query, Result any] struct {
@@ -50,19 +54,12 @@ func (b *readBatcher[Query, Result]) read(ctx context.Context, account uint64, q
 		return read.result, read.err
 	}
 	read.shard = account % uint64(routes.ShardCount())
-	node := routes.Targets[routes.SelectTarget(account, nil)].Node
+	node := routes.Targets[routes.SelectReadTarget(account, nil)].Node
 	value, ok := b.queues.Load(node)
 	if !ok {
 		value, _ = b.queues.LoadOrStore(node, &readQueue[Query, Result]{})
 	}
-	queue := value.(*readQueue[Query, Result])
-	queue.mutex.Lock()
-	queue.reads = append(queue.reads, read)
-	if queue.workerCount < maxConcurrentReads {
-		queue.workerCount++
-		go b.drainQueue(queue)
-	}
-	queue.mutex.Unlock()
+	b.enqueueRead(value.(*readQueue[Query, Result]), read)
 	select {
 	case <-read.done:
 		return read.result, read.err
@@ -71,20 +68,51 @@ func (b *readBatcher[Query, Result]) read(ctx context.Context, account uint64, q
 	}
 }
 
+func (b *readBatcher[Query, Result]) enqueueRead(queue *readQueue[Query, Result], read *singleRead[Query, Result]) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.reads = append(queue.reads, read)
+	if queue.workerCount < maxConcurrentReads {
+		queue.workerCount++
+		go b.drainQueue(queue)
+	} else if queue.delayTimer == nil {
+		queue.delayTimer = time.AfterFunc(maxMergeDelay, func() { b.flushQueue(queue) })
+	}
+}
+
+// takeReads returns the reads of one request. The caller holds mutex.
+func (q *readQueue[Query, Result]) takeReads() []*singleRead[Query, Result] {
+	count := min(len(q.reads), MaxBatchSize)
+	reads := q.reads[:count:count]
+	if q.reads = q.reads[count:]; len(q.reads) == 0 {
+		if q.delayTimer != nil {
+			q.delayTimer.Stop()
+		}
+		q.reads, q.delayTimer = nil, nil
+	}
+	return reads
+}
+
 func (b *readBatcher[Query, Result]) drainQueue(queue *readQueue[Query, Result]) {
 	for {
 		queue.mutex.Lock()
-		count := min(len(queue.reads), MaxBatchSize)
-		reads := queue.reads[:count:count]
-		if queue.reads = queue.reads[count:]; count == 0 {
-			queue.reads = nil
+		reads := queue.takeReads()
+		if len(reads) == 0 {
 			queue.workerCount--
 		}
 		queue.mutex.Unlock()
-		if count == 0 {
+		if len(reads) == 0 {
 			return
 		}
 		b.sendMerged(reads)
+	}
+}
+
+func (b *readBatcher[Query, Result]) flushQueue(queue *readQueue[Query, Result]) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for len(queue.reads) > 0 {
+		go b.sendMerged(queue.takeReads())
 	}
 }
 

@@ -98,7 +98,7 @@ func (t Target) runRequest(ctx context.Context, client *connect.Client, request 
 	return err
 }
 
-// Call runs request on the node for account, and after a temporary error on other nodes, until it
+// Call runs request on the read target of account, and after a temporary error on other nodes, until it
 // succeeds, ctx ends, or the attempts have failed for retryTimeout. An attempt that itself lasts longer
 // than retryTimeout, such as a stream, restarts that timeout. Every available node gets an attempt before any gets
 // another, since only some may have a method or a file.
@@ -118,7 +118,7 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 		case err == nil:
 			target, isUntried := routes.selectUntriedTarget(account, triedNodes)
 			if !isUntried {
-				target, triedNodes = routes.Targets[routes.SelectTarget(account, failedNode)], nil
+				target, triedNodes = routes.Targets[routes.SelectReadTarget(account, failedNode)], nil
 			}
 			triedNodes = append(triedNodes, target.Node)
 			attemptedAt := time.Now()

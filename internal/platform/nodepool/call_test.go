@@ -64,7 +64,7 @@ func TestCallNamesWhyItLeftANode(t *testing.T) {
 		node := &Node{Endpoint: "https://node-1"}
 		node.available, node.cancelAvailable = context.WithCancelCause(t.Context())
 		p := &Pool{ctx: t.Context(), nodes: []*Node{node}}
-		p.routes.Store(&Routes{Targets: []Target{{Node: node, Available: node.available}}, leaders: []int{0}})
+		p.routes.Store(&Routes{Targets: []Target{{Node: node, Available: node.available}}, readers: []int{0}})
 		err := p.Call(t.Context(), 0, time.Second, func(ctx context.Context, _ *connect.Client) error {
 			node.cancelAvailable(errors.New("the node is silent"))
 			<-ctx.Done()
@@ -79,7 +79,7 @@ func TestCallNamesWhyItLeftANode(t *testing.T) {
 func TestCallTriesEveryNodeBeforeItRepeatsOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount = 5
-		routes := &Routes{leaders: []int{2}}
+		routes := &Routes{readers: []int{2}}
 		for range nodeCount {
 			routes.Targets = append(routes.Targets, Target{Node: &Node{Calls: new(connect.Client)}, Available: t.Context()})
 		}

@@ -33,6 +33,8 @@ const (
 	staleTicks = 50
 	// idleTicks without a request stop the probes.
 	idleTicks = 50
+	// minRoundTripCount probes follow each other at once, since the first includes the handshakes.
+	minRoundTripCount = 3
 	// maxReconnectsPerTick limits the probes of unavailable nodes.
 	maxReconnectsPerTick = 8
 	probeTimeout         = 3 * time.Second
@@ -54,8 +56,10 @@ type health struct {
 	// silentTicks is the time for which the node has owed answers and sent none, and probeWait that of a probe within it.
 	silentTicks int
 	probeWait   detector.Silence
-	roundTrip   time.Duration
-	height      uint64
+	// roundTrip is the shortest of roundTripCount probes.
+	roundTrip      time.Duration
+	roundTripCount int
+	height         uint64
 	// staleSinceTick is when the node was first seen at its height while another was ahead, or 0.
 	staleSinceTick int
 }
@@ -128,7 +132,7 @@ func (p *Pool) checkSilence(node *Node) {
 	if !node.isAvailable() {
 		return
 	}
-	if node.silentTicks >= probeTicks || hasRequests && p.tick >= node.lastProbeTick+busyProbeTicks {
+	if node.silentTicks >= probeTicks || node.roundTripCount < minRoundTripCount || hasRequests && p.tick >= node.lastProbeTick+busyProbeTicks {
 		p.startProbe(node)
 	}
 	anotherAnswered := p.tick-p.lastAnswerTick < node.silentTicks-probeTicks
@@ -205,7 +209,7 @@ func (p *Pool) finishProbe(node *Node, routing *pollardv1.GetRoutingResponse, ro
 	if slices.Contains(routing.Endpoints, node.Endpoint) {
 		p.setGRPCPort(node, routing.GrpcPort)
 	}
-	if node.roundTrip == 0 || roundTrip < node.roundTrip {
+	if node.roundTripCount++; node.roundTripCount == 1 || roundTrip < node.roundTrip {
 		node.roundTrip = roundTrip
 	}
 	node.probeWait.MinTimeout, node.probeWait.MaxTimeout = minProbeWait+2*node.roundTrip, maxProbeWait+2*node.roundTrip

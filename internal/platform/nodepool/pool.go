@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,46 +70,6 @@ type Target struct {
 	*Node
 	// Available is cancelled, with the cause, when the node stops being available.
 	Available context.Context
-}
-
-// Routes is an immutable routing table with at least one target.
-type Routes struct {
-	Targets []Target
-	// leaders has an index into Targets for each shard: its leader or, failing that, a node that forwards.
-	leaders []int
-	// leaderNodes has each shard's leader, or nil if the pool has no connection to that.
-	leaderNodes []*Node
-	// nodeCount includes the nodes that are not available yet.
-	nodeCount int
-}
-
-// ShardCount returns the number of shards.
-func (r *Routes) ShardCount() int { return len(r.leaders) }
-
-// SelectTarget returns the index in Targets of the node for an account. It returns the node excluded,
-// which may be nil, only if there is no other.
-func (r *Routes) SelectTarget(account uint64, excluded *Node) int {
-	index := r.leaders[account%uint64(len(r.leaders))]
-	if r.Targets[index].Node == excluded {
-		return (index + 1) % len(r.Targets)
-	}
-	return index
-}
-
-// selectUntriedTarget returns the node for an account or, if that is among triedNodes, the next one that is not.
-func (r *Routes) selectUntriedTarget(account uint64, triedNodes []*Node) (_ Target, isFound bool) {
-	first := r.SelectTarget(account, nil)
-	for offset := range r.Targets {
-		if target := r.Targets[(first+offset)%len(r.Targets)]; !slices.Contains(triedNodes, target.Node) {
-			return target, true
-		}
-	}
-	return Target{}, false
-}
-
-// IsIndirect reports whether node has to forward the operations of account, and the pool has another node to try.
-func (r *Routes) IsIndirect(account uint64, node *Node) bool {
-	return r.nodeCount > 1 && r.leaderNodes[account%uint64(len(r.leaderNodes))] != node
 }
 
 // New starts to connect in the background.
@@ -219,29 +178,4 @@ func (p *Pool) mergeRouting(routing *pollardv1.GetRoutingResponse) error {
 		}
 	}
 	return nil
-}
-
-func (p *Pool) publishRoutes() {
-	routes := &Routes{leaders: make([]int, len(p.shards)), leaderNodes: make([]*Node, len(p.shards)), nodeCount: len(p.nodes)}
-	indexes := map[*Node]int{}
-	// An avoided node keeps its open requests, and gets new ones only if there is no other.
-	hasPreferred := slices.ContainsFunc(p.nodes, func(node *Node) bool { return node.isAvailable() && !node.isAvoided })
-	for _, node := range p.nodes {
-		if node.isAvailable() && (!node.isAvoided || !hasPreferred) {
-			indexes[node] = len(routes.Targets)
-			routes.Targets = append(routes.Targets, Target{Node: node, Available: node.available})
-		}
-	}
-	if len(routes.Targets) == 0 {
-		p.routes.Store(nil)
-		return
-	}
-	for shard, route := range p.shards {
-		index, ok := indexes[p.byEndpoint[route.Endpoint]]
-		if !ok {
-			index = shard % len(routes.Targets)
-		}
-		routes.leaders[shard], routes.leaderNodes[shard] = index, p.byEndpoint[route.Endpoint]
-	}
-	p.routes.Store(routes)
 }

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
@@ -145,7 +146,11 @@ func (c *singleCall) sendAttempt(remaining time.Duration) {
 		go c.handler.handleAbort(err)
 		return
 	}
-	index := table.routes.SelectTarget(c.account, c.failedNode)
+	selectTarget := table.routes.SelectReadTarget
+	if c.procedure == pollardv1connect.LedgerServiceCreateTransfersProcedure {
+		selectTarget = table.routes.SelectTarget
+	}
+	index := selectTarget(c.account, c.failedNode)
 	c.node, c.failedNode = table.routes.Targets[index].Node, nil
 	c.isIndirect = table.routes.IsIndirect(c.account, c.node)
 	timeout := min(remaining, cmp.Or(c.caller.options.AttemptTimeout, remaining))
