@@ -42,7 +42,7 @@ func FuzzJSONRequestMatchesProtojson(f *testing.F) {
 		limits, creditCount := &Limits{MaxListSize: 100, MaxNestedCount: math.MaxInt}, 0
 		inJSON, inBinary := elementCounter{limits: limits}, elementCounter{limits: limits}
 		inJSON.countJSON([]byte(text))
-		inBinary.countBinary(encoded, expected.ProtoReflect().Descriptor(), false)
+		inBinary.countBinary(encoded, getBinaryLayout(expected.ProtoReflect().Descriptor()), false)
 		for _, transfer := range expected.GetTransfers() {
 			creditCount += len(transfer.GetCredits())
 		}

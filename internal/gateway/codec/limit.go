@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // maxJSONDepth exceeds the nesting of every request.
@@ -28,7 +27,7 @@ type Limits struct {
 func (l *Limits) Unmarshal(ctx context.Context, codec Codec, data []byte, message any) error {
 	counter := elementCounter{limits: l}
 	if codec.Name() == connect.CodecNameProto {
-		counter.countBinary(data, message.(proto.Message).ProtoReflect().Descriptor(), false)
+		counter.countBinary(data, getBinaryLayout(message.(proto.Message).ProtoReflect().Descriptor()), false)
 	} else {
 		counter.countJSON(data)
 	}
@@ -77,41 +76,56 @@ func (c *elementCounter) recordExcess(name string, size int) {
 	}
 }
 
-func (c *elementCounter) countBinary(data []byte, message protoreflect.MessageDescriptor, isNested bool) {
-	fields := message.Fields()
-	// sizes is indexed by field. No message of a request has more fields.
-	var sizes [32]int32
+func (c *elementCounter) countBinary(data []byte, layout *binaryLayout, isNested bool) {
+	var sizes [maxListCount]int32
 	for len(data) > 0 && c.nestedCount <= c.limits.MaxNestedCount {
-		number, wireType, length := protowire.ConsumeField(data)
+		number, wireType, value, length := consumeField(data)
 		if length < 0 {
 			// The generated decoders accept some encodings that this parser does not, so none may see the rest.
 			c.excess = connect.Errorf(connect.CodeInvalidArgument, "unmarshal message: %v", protowire.ParseError(length))
 			return
 		}
-		field, encoded := fields.ByNumber(number), data[:length]
-		if data = data[length:]; field == nil {
+		data = data[length:]
+		if int(number) >= len(layout.fields) {
 			continue
 		}
-		count, kind := 1, field.Kind()
-		if wireType == protowire.BytesType && kind != protoreflect.StringKind && kind != protoreflect.BytesKind {
-			_, _, tagLength := protowire.ConsumeTag(encoded)
-			value, _ := protowire.ConsumeBytes(encoded[tagLength:])
-			if kind == protoreflect.MessageKind {
-				c.countBinary(value, field.Message(), true)
-			} else {
-				count = countVarints(value)
-			}
+		field, count := &layout.fields[number], 1
+		switch {
+		case wireType != protowire.BytesType:
+		case field.message != nil:
+			c.countBinary(value, field.message, true)
+		case field.isPackable:
+			count = countVarints(value)
 		}
-		if field.Cardinality() == protoreflect.Repeated {
+		if field.isList {
 			c.addElements(count, isNested)
-			sizes[field.Index()%len(sizes)] += int32(count)
+			sizes[field.listIndex] += int32(count)
 		}
 	}
-	for index, size := range sizes[:min(fields.Len(), len(sizes))] {
-		if int(size) > c.limits.MaxListSize {
-			c.recordExcess(fields.Get(index).JSONName(), int(size))
+	for index, name := range layout.listNames {
+		if int(sizes[index]) > c.limits.MaxListSize {
+			c.recordExcess(name, int(sizes[index]))
 		}
 	}
+}
+
+// consumeField is protowire.ConsumeField that also returns the value of a field with protowire.BytesType.
+func consumeField(data []byte) (number protowire.Number, wireType protowire.Type, value []byte, length int) {
+	number, wireType, tagLength := protowire.ConsumeTag(data)
+	switch {
+	case tagLength < 0:
+		return 0, 0, nil, tagLength
+	case wireType == protowire.BytesType:
+		value, length = protowire.ConsumeBytes(data[tagLength:])
+	case wireType == protowire.VarintType:
+		_, length = protowire.ConsumeVarint(data[tagLength:])
+	default:
+		length = protowire.ConsumeFieldValue(number, wireType, data[tagLength:])
+	}
+	if length < 0 {
+		return 0, 0, nil, length
+	}
+	return number, wireType, value, tagLength + length
 }
 
 // countVarints counts the elements of a packed list. No request has a list of fixed-width numbers.

@@ -14,13 +14,20 @@ const uuidTextBytes = 36
 
 // ReceiptBuilder converts a known number of receipts with two allocations in all.
 type ReceiptBuilder struct {
-	unused []pollardv1.Receipt
-	ids    strings.Builder
+	// unused is the end of allocated.
+	allocated, unused []pollardv1.Receipt
+	ids               strings.Builder
 }
 
-// Reserve allocates receiptCount receipts, of which keyCount have an ID.
+// Reserve allocates receiptCount receipts, of which keyCount have an ID. It overwrites the receipts of earlier calls.
 func (b *ReceiptBuilder) Reserve(receiptCount, keyCount int) {
-	b.unused = make([]pollardv1.Receipt, receiptCount)
+	if receiptCount > len(b.allocated) {
+		b.allocated = make([]pollardv1.Receipt, receiptCount)
+	} else {
+		clear(b.allocated[:receiptCount])
+	}
+	b.unused = b.allocated[:receiptCount]
+	b.ids.Reset()
 	b.ids.Grow(keyCount * uuidTextBytes)
 }
 

@@ -17,12 +17,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
-const (
-	// unsentReceiptBytes covers a receipt in the queue, and then in a response.
-	unsentReceiptBytes = 256
-	// maxResponseReceipts keeps a response far below the 4 MiB that gRPC clients accept by default.
-	maxResponseReceipts = 4096
-)
+// unsentReceiptBytes covers a receipt in the queue, and then in a response.
+const unsentReceiptBytes = 256
 
 // streamBatch is an open batch of a stream.
 type streamBatch struct {
@@ -30,30 +26,6 @@ type streamBatch struct {
 	id       uint64
 	omitKeys bool
 }
-
-// unsentReceipts is a queue of updates, in groups that each belong to one batch.
-type unsentReceipts struct {
-	groups  []updateGroup
-	updates []receipt.Update
-	// count includes the refusals.
-	count int
-}
-
-// getLastReceipt returns the receipt of the update at index, or nil if another update of its operation follows.
-func (u *unsentReceipts) getLastReceipt(index int) *receipt.Receipt {
-	if !u.updates[index].Last {
-		return nil
-	}
-	return &u.updates[index].Receipt
-}
-
-// updateGroup stands for the next length updates of the queue, or for the batch's refusals if length is 0.
-type updateGroup struct {
-	batch  *streamBatch
-	length int
-}
-
-func (r updateGroup) countReceipts() int { return cmp.Or(r.length, len(r.batch.Refusals)) }
 
 // submitStream is one SubmitTransfers call. One goroutine receives and submits batches, the shards' loops
 // queue updates, and the handler's goroutine sends all that was queued during its previous send. So the
@@ -65,7 +37,8 @@ type submitStream struct {
 	mutex sync.Mutex
 	// canSend wakes the sender.
 	canSend sync.Cond
-	unsent  unsentReceipts
+	// unsent is nil unless it has receipts, so an idle stream keeps no memory.
+	unsent *unsentReceipts
 	// openCount is the number of received transfers whose last receipt is not yet queued.
 	openCount int
 	// ending, once set, stops the intake of batches. It is io.EOF if the caller has sent its last.
@@ -179,8 +152,10 @@ func (s *submitStream) queueGroup(ctx context.Context, current *streamBatch, upd
 	admission.AdjustMemory(ctx, group.countReceipts()*unsentReceiptBytes)
 	s.heldCount += group.countReceipts()
 	s.waste.Add(counts.waste)
-	s.unsent.groups, s.unsent.updates = append(s.unsent.groups, group), append(s.unsent.updates, updates...)
-	s.unsent.count += group.countReceipts()
+	if s.unsent == nil {
+		s.unsent = unusedQueues.Get()
+	}
+	s.unsent.appendGroup(group, updates)
 	s.openCount -= counts.lastCount
 	s.canSend.Signal()
 }
@@ -196,89 +171,42 @@ func (s *submitStream) releaseMemory(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	admission.AdjustMemory(ctx, -s.heldCount*unsentReceiptBytes)
-	s.heldCount, s.unsent = -1, unsentReceipts{}
+	s.heldCount, s.unsent = -1, nil
 }
 
-// takeUnsent waits for receipts and swaps the queue with taken, whose memory it reuses. It returns an error
-// once there is nothing left to send.
-func (s *submitStream) takeUnsent(ctx context.Context, taken *unsentReceipts) error {
-	if clear(taken.groups); cap(taken.updates) > maxResponseReceipts {
-		// An idle stream must not keep the memory of its longest queue.
-		taken.groups, taken.updates = nil, nil
-	}
+// takeUnsent releases the memory of sentCount receipts, and waits for others. It returns an error once there is nothing left to send.
+func (s *submitStream) takeUnsent(ctx context.Context, sentCount int) (*unsentReceipts, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	admission.AdjustMemory(ctx, -taken.count*unsentReceiptBytes)
-	s.heldCount -= taken.count
-	for s.unsent.count == 0 {
+	admission.AdjustMemory(ctx, -sentCount*unsentReceiptBytes)
+	s.heldCount -= sentCount
+	for s.unsent == nil {
 		if err := ctx.Err(); err != nil {
-			return err
+			return nil, err
 		}
 		if s.ending != nil && s.openCount == 0 {
-			return s.ending
+			return nil, s.ending
 		}
 		s.canSend.Wait()
 	}
-	*taken, s.unsent = s.unsent, unsentReceipts{groups: taken.groups[:0], updates: taken.updates[:0]}
-	return nil
+	taken := s.unsent
+	s.unsent = nil
+	return taken, nil
 }
 
 func (s *submitStream) sendReceipts(ctx context.Context) error {
-	var taken unsentReceipts
-	for {
-		if err := s.takeUnsent(ctx, &taken); errors.Is(err, io.EOF) {
+	for sentCount := 0; ; {
+		taken, err := s.takeUnsent(ctx, sentCount)
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		s.service.ledger.HideFencedOutcomes(ctx, len(taken.updates), taken.getLastReceipt)
-		for remaining := taken; len(remaining.groups) > 0; {
-			if err := s.stream.Send(remaining.popResponse()); err != nil {
-				return err
-			}
+		if err := taken.sendResponses(s.stream.Send); err != nil {
+			return err
 		}
+		sentCount = taken.count
+		taken.release()
 	}
-}
-
-// popResponse removes the first groups, up to maxResponseReceipts or else one, and returns their response.
-func (u *unsentReceipts) popResponse() *pollardv1.SubmitTransfersResponse {
-	groupCount, receiptCount, keyCount := 0, 0, 0
-	for _, group := range u.groups {
-		if groupCount > 0 && receiptCount+group.countReceipts() > maxResponseReceipts {
-			break
-		}
-		groupCount++
-		receiptCount += group.countReceipts()
-		if !group.batch.omitKeys {
-			keyCount += group.length
-		}
-	}
-	var builder convert.ReceiptBuilder
-	builder.Reserve(receiptCount, keyCount)
-	receipts, indexes, last := make([]*pollardv1.Receipt, 0, receiptCount), make([]uint32, 0, receiptCount), make([]bool, 0, receiptCount)
-	response := &pollardv1.SubmitTransfersResponse{Batches: make([]*pollardv1.BatchReceipts, 0, groupCount)}
-	var part *pollardv1.BatchReceipts
-	partStart := 0
-	for position, group := range u.groups[:groupCount] {
-		current := group.batch
-		if position == 0 || current != u.groups[position-1].batch {
-			part, partStart = &pollardv1.BatchReceipts{BatchId: current.id}, len(receipts)
-			response.Batches = append(response.Batches, part)
-		}
-		if group.length == 0 {
-			receipts, indexes = append(receipts, current.Refusals...), append(indexes, current.RefusedIndexes...)
-			for range current.Refusals {
-				last = append(last, true)
-			}
-		}
-		for index := range group.length {
-			update := &u.updates[index]
-			receipts = append(receipts, builder.BuildReceipt(&current.Keys[update.Index], &update.Receipt, current.omitKeys))
-			indexes, last = append(indexes, current.Indexes[update.Index]), append(last, update.Last)
-		}
-		u.updates = u.updates[group.length:]
-		part.Receipts, part.Indexes, part.Last = receipts[partStart:], indexes[partStart:], last[partStart:]
-	}
-	u.groups = u.groups[groupCount:]
-	return response
 }

@@ -3,6 +3,7 @@ package receipt
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -27,72 +28,100 @@ const statusFlags = hasAsOfHeightFlag | isEscrowFlag | hasAmountFlag
 // EncodeUpdates encodes one shard's updates for a peer. It leaves out Last.
 func EncodeUpdates(updates []Update) []byte {
 	buffer := binary.AppendUvarint(make([]byte, 0, 2+len(updates)*16), uint64(len(updates)))
+	// The successful operations of one block have equal receipts, which are encoded and decoded once.
+	var previous []byte
 	for index := range updates {
-		update := &updates[index]
-		status := uint64(update.Status)
-		if update.AsOfHeight != update.deriveAsOfHeight() {
-			status |= hasAsOfHeightFlag
+		buffer = binary.AppendUvarint(buffer, uint64(updates[index].Index))
+		if index > 0 && updates[index].Receipt == updates[index-1].Receipt {
+			buffer = append(buffer, previous...)
+			continue
 		}
-		if update.IsEscrow {
-			status |= isEscrowFlag
-		}
-		if update.HasAmount {
-			status |= hasAmountFlag
-		}
-		for _, value := range [...]uint64{
-			uint64(update.Index), status, uint64(update.Result), uint64(update.Refusal),
-			uint64(update.HoldEnding), uint64(update.Shard), uint64(update.Epoch), uint64(update.Number),
-			uint64(update.Height), uint64(update.Account), uint64(update.RetryAfter),
-		} {
-			buffer = binary.AppendUvarint(buffer, value)
-		}
-		if status&hasAsOfHeightFlag != 0 {
-			buffer = binary.AppendUvarint(buffer, uint64(update.AsOfHeight))
-		}
-		if update.HasAmount {
-			buffer = binary.AppendUvarint(buffer, update.Amount)
-		}
+		start := len(buffer)
+		buffer = updates[index].appendEncoding(buffer)
+		previous = buffer[start:]
+	}
+	return buffer
+}
+
+func (r *Receipt) appendEncoding(buffer []byte) []byte {
+	status := uint64(r.Status)
+	if r.AsOfHeight != r.deriveAsOfHeight() {
+		status |= hasAsOfHeightFlag
+	}
+	if r.IsEscrow {
+		status |= isEscrowFlag
+	}
+	if r.HasAmount {
+		status |= hasAmountFlag
+	}
+	for _, value := range [...]uint64{
+		status, uint64(r.Result), uint64(r.Refusal), uint64(r.HoldEnding), uint64(r.Shard), uint64(r.Epoch), uint64(r.Number),
+		uint64(r.Height), uint64(r.Account), uint64(r.RetryAfter),
+	} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	if status&hasAsOfHeightFlag != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(r.AsOfHeight))
+	}
+	if r.HasAmount {
+		buffer = binary.AppendUvarint(buffer, r.Amount)
 	}
 	return buffer
 }
 
 // DecodeUpdates is the inverse of EncodeUpdates.
-func DecodeUpdates(data []byte) ([]Update, error) {
+func DecodeUpdates(data []byte) ([]Update, error) { return DecodeUpdatesInto(nil, data) }
+
+// DecodeUpdatesInto is DecodeUpdates with the result in the memory of buffer, if it fits.
+func DecodeUpdatesInto(buffer []Update, data []byte) ([]Update, error) {
 	reader := codec.NewReader(data)
-	updates := make([]Update, reader.ReadCount("update count", MaxEncodedCount))
+	count := reader.ReadCount("update count", MaxEncodedCount)
+	updates := slices.Grow(buffer[:0], count)[:count]
+	var previous []byte
 	for index := range updates {
-		update, position := &updates[index], reader.ReadBounded("index", MaxEncodedCount-1)
-		status := reader.ReadBounded("status", statusFlags|int(statusCount-1))
-		*update = Update{Index: position, Receipt: Receipt{
-			Status:     Status(status &^ statusFlags),
-			IsEscrow:   status&isEscrowFlag != 0,
-			HasAmount:  status&hasAmountFlag != 0,
-			Result:     block.Result(reader.ReadBounded("result", int(block.ResultCount)-1)),
-			Refusal:    Refusal(reader.ReadBounded("refusal", int(RefusalCount)-1)),
-			HoldEnding: block.Kind(reader.ReadBounded("hold ending", int(block.KindExpireHold))),
-			Shard:      block.ShardID(reader.ReadBounded("shard", block.MaxShardCount-1)),
-			Epoch:      block.Epoch(reader.ReadUvarint()),
-			Number:     block.Number(reader.ReadUvarint()),
-			Height:     block.Height(reader.ReadUvarint()),
-			Account:    block.AccountID(reader.ReadUvarint()),
-			RetryAfter: time.Duration(reader.ReadUvarint()),
-		}}
-		updates[index].replaceArchived()
-		update.AsOfHeight = update.deriveAsOfHeight()
-		if status&hasAsOfHeightFlag != 0 {
-			update.AsOfHeight = block.OptionalHeight(reader.ReadUvarint())
+		update := &updates[index]
+		update.Index, update.Last = reader.ReadBounded("index", MaxEncodedCount-1), false
+		if index > 0 && reader.SkipPrefix(previous) {
+			update.Receipt = updates[index-1].Receipt
+			continue
 		}
-		if update.HasAmount {
-			update.Amount = reader.ReadUvarint()
-		}
-		if update.Status >= statusCount || status&hasAsOfHeightFlag != 0 && update.AsOfHeight == update.deriveAsOfHeight() {
-			reader.Failf("status %#x with the encoded asOfHeight %d is not canonical", status, update.AsOfHeight)
-		}
+		start := reader.Offset()
+		update.decode(reader)
+		previous = reader.GetBytesSince(start)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode receipts: %w", err)
 	}
 	return updates, nil
+}
+
+func (r *Receipt) decode(reader *codec.Reader) {
+	status := reader.ReadBounded("status", statusFlags|int(statusCount-1))
+	*r = Receipt{
+		Status:     Status(status &^ statusFlags),
+		IsEscrow:   status&isEscrowFlag != 0,
+		HasAmount:  status&hasAmountFlag != 0,
+		Result:     block.Result(reader.ReadBounded("result", int(block.ResultCount)-1)),
+		Refusal:    Refusal(reader.ReadBounded("refusal", int(RefusalCount)-1)),
+		HoldEnding: block.Kind(reader.ReadBounded("hold ending", int(block.KindExpireHold))),
+		Shard:      block.ShardID(reader.ReadBounded("shard", block.MaxShardCount-1)),
+		Epoch:      block.Epoch(reader.ReadUvarint()),
+		Number:     block.Number(reader.ReadUvarint()),
+		Height:     block.Height(reader.ReadUvarint()),
+		Account:    block.AccountID(reader.ReadUvarint()),
+		RetryAfter: time.Duration(reader.ReadUvarint()),
+	}
+	r.replaceArchived()
+	r.AsOfHeight = r.deriveAsOfHeight()
+	if status&hasAsOfHeightFlag != 0 {
+		r.AsOfHeight = block.OptionalHeight(reader.ReadUvarint())
+	}
+	if r.HasAmount {
+		r.Amount = reader.ReadUvarint()
+	}
+	if r.Status >= statusCount || status&hasAsOfHeightFlag != 0 && r.AsOfHeight == r.deriveAsOfHeight() {
+		reader.Failf("status %#x with the encoded asOfHeight %d is not canonical", status, r.AsOfHeight)
+	}
 }
 
 // replaceArchived gives the answers of this release to a failed read.

@@ -28,6 +28,17 @@ func TestEncodingsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestRepeatedReceiptsRoundTripThroughAUsedBuffer(t *testing.T) {
+	var expected []Update
+	for index, sample := range []int{0, 0, 0, 1, 1, 0} {
+		expected = append(expected, Update{Index: index, Receipt: sampleUpdates[sample].Receipt})
+	}
+	used := slices.Repeat([]Update{{Index: 99, Last: true, Receipt: Receipt{HasAmount: true, Amount: 5}}}, len(expected)+1)
+	if updates, err := DecodeUpdatesInto(used, EncodeUpdates(expected)); err != nil || !slices.Equal(updates, expected) {
+		t.Errorf("DecodeUpdatesInto returned %+v, %v", updates, err)
+	}
+}
+
 func TestRejectionWithoutARecordedHeightKeepsTheEncodingOfVersion4(t *testing.T) {
 	for result, expected := range map[block.Result]block.OptionalHeight{block.ResultFrozen: block.NewOptionalHeight(4), block.ResultInsufficientFunds: 0} {
 		update := Update{Receipt: Receipt{Result: result}}

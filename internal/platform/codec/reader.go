@@ -3,6 +3,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -114,6 +115,15 @@ func (r *Reader) ReadBounded(name string, limit int) int {
 		return 0
 	}
 	return int(value)
+}
+
+// SkipPrefix consumes prefix if the remaining bytes start with it, and reports whether they do.
+func (r *Reader) SkipPrefix(prefix []byte) bool {
+	hasPrefix := bytes.HasPrefix(r.data[r.offset:], prefix)
+	if hasPrefix {
+		r.offset += len(prefix)
+	}
+	return hasPrefix
 }
 
 // ReadFixed fills destination.

@@ -46,6 +46,9 @@ type sealer struct {
 	overdueTime time.Time
 	// isBusy is set while the newest sealed block filled at least half of a proof.
 	isBusy bool
+	// runRemainder is the cache of getRunRemainder. It serves the open block for as long as Now is runRemainderTime.
+	runRemainder     int
+	runRemainderTime time.Time
 
 	// hasBackgroundWork is set while credits wait for the next budget.
 	hasBackgroundWork bool
@@ -280,9 +283,11 @@ func (s *sealer) sealBlock() {
 	s.isBusy = sealed.weight >= block.MaxWeight/2
 	sealed.closed = s.builder.CloseBlock()
 	s.backlog.appendBlock(sealed)
+	s.runRemainderTime = time.Time{}
 }
 
 func (s *sealer) sealForProof() {
+	s.runRemainderTime = time.Time{}
 	if s.getRunRemainder() >= max(1, s.builder.Weight()) {
 		s.sealBlock()
 	}
@@ -290,7 +295,12 @@ func (s *sealer) sealForProof() {
 
 // getRunRemainder returns the weight that can still join the proof of the newest block. While a run waits
 // for a prover, the unhashed blocks will wait too.
-func (s *sealer) getRunRemainder() int { return s.env.GetRunRemainder(s.backlog.unhashedWeights...) }
+func (s *sealer) getRunRemainder() int {
+	if !s.runRemainderTime.Equal(s.env.Now) {
+		s.runRemainder, s.runRemainderTime = s.env.GetRunRemainder(s.backlog.unhashedWeights...), s.env.Now
+	}
+	return s.runRemainder
+}
 
 // getBlockCapacity returns the weight at which the open block counts as full.
 func (s *sealer) getBlockCapacity() int {

@@ -88,8 +88,9 @@ type Router struct {
 	directReplyTime, directLookupReplyTime time.Time
 	lossNoticeTime                         time.Time
 	// watches are the blocks that pending receipts name.
-	watches      []*watch
-	updateBuffer []receipt.Update
+	watches []*watch
+	// replyBuffer holds a decoded reply, and updateBuffer the updates for one delivery.
+	replyBuffer, updateBuffer []receipt.Update
 
 	reads []*read
 	// attempts has the unfinished reads, by the ID of each of their remote attempts.
@@ -125,7 +126,8 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		if from == r.status.Leader {
 			r.directReplyTime = r.Loop.Now()
 		}
-		updates, err = receipt.DecodeUpdates(message.GetUpdates())
+		updates, err = receipt.DecodeUpdatesInto(r.replyBuffer, message.GetUpdates())
+		r.replyBuffer = updates
 		r.recordReceiptHeight(updates)
 		switch id := message.GetId(); {
 		case err != nil:
