@@ -17,8 +17,10 @@ const (
 	// readRetryInterval doubles each time that all orderers have been asked, since a retry costs a slow leader a round of heartbeats.
 	readRetryInterval     = 75 * time.Millisecond
 	maxReadRetryDoublings = 4
-	// maxReadRounds limits the rounds in flight, and so a node's load on each orderer.
-	maxReadRounds = 4
+	// From unspacedReadRounds rounds in flight on, only roundsPerConfirmation start in the time of one confirmation, and
+	// none while the oldest is overdue. So a read waits little longer than one round trip between regions, and a node's
+	// load on the orderers falls as they slow down.
+	unspacedReadRounds, roundsPerConfirmation = 4, 16
 	// maxRoundInterval is the longest wait of a call for others that may share its round.
 	maxRoundInterval = 2 * time.Millisecond
 	// ReadIntervalPerCall limits the wait of a read for each other one that it expects. It is half the CPU time of a round.
@@ -99,15 +101,27 @@ func (c *Client) needsFirstRead() bool {
 func (c *Client) maybeStartRound() {
 	r := &c.reads
 	isNeeded := r.hasQueuedCall || len(r.rounds) == 0 && c.needsFirstRead()
-	if !isNeeded || len(r.rounds) == maxReadRounds {
+	if !isNeeded || r.isCongested(c.loop.Now()) {
 		return
 	}
-	switch delay := r.pacer.GetDelay(c.loop.Now(), maxRoundInterval); {
+	switch delay := r.getRoundDelay(c.loop.Now()); {
 	case delay == 0:
 		c.startRound()
 	case r.cancelTimer == nil:
 		r.cancelTimer = c.loop.AfterFunc(delay, c.startRound)
 	}
+}
+
+func (r *reads) isCongested(now time.Time) bool {
+	return len(r.rounds) >= unspacedReadRounds && now.Sub(r.rounds[0].startTime) >= 2*r.confirmationTime.Get()
+}
+
+func (r *reads) getRoundDelay(now time.Time) time.Duration {
+	delay := r.pacer.GetDelay(now, maxRoundInterval)
+	if len(r.rounds) < unspacedReadRounds {
+		return delay
+	}
+	return max(delay, r.confirmationTime.Get()/roundsPerConfirmation-now.Sub(r.rounds[len(r.rounds)-1].startTime))
 }
 
 // startRound asks the orderers for their terms.
