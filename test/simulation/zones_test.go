@@ -28,8 +28,8 @@ type zonedCluster struct {
 	lastID  uint64
 }
 
-// newZonedCluster places all leaders in zone a.
-func newZonedCluster(t *testing.T, shardCount int, proofTime time.Duration) *zonedCluster {
+// newZonedCluster places all leaders in leaderZone, unless that is empty.
+func newZonedCluster(t *testing.T, shardCount int, proofTime time.Duration, leaderZone string) *zonedCluster {
 	c := &zonedCluster{zones: map[string]string{}}
 	c.simulation = newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		// After the cut, each shard needs workers for two adopted blocks and its new ones at once.
@@ -51,9 +51,9 @@ func newZonedCluster(t *testing.T, shardCount int, proofTime time.Duration) *zon
 		c.zones[prover.GetName()] = "aaabbbccc"[index : index+1]
 	}
 	for shard := range uint32(shardCount) {
-		leaderZones[shard] = "a"
+		leaderZones[shard] = leaderZone
 	}
-	config.OrderingLeaderZone, config.ShardLeaderZones = "a", leaderZones
+	config.OrderingLeaderZone, config.ShardLeaderZones = leaderZone, leaderZones
 	c.network.GetLinkDelay = func(from, to string) time.Duration {
 		return regionRoundTrips[min(c.zones[from], c.zones[to])+max(c.zones[from], c.zones[to])] / 2
 	}
@@ -116,7 +116,7 @@ func TestLeaderRegionIsCutOff(t *testing.T) {
 		// The cut adds a timeout, and seven round trips between the survivors: three to elect, one to claim and the rest to order.
 		faultBound = faultFreeBound + 175*time.Millisecond + 7*70*time.Millisecond
 	)
-	c := newZonedCluster(t, 6, proofTime)
+	c := newZonedCluster(t, 6, proofTime, "a")
 	claimants := map[uint32]map[string]bool{}
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 		if proposal, isProposal := message.(*wire.Proposal); isProposal && from.Role == wire.RoleNode && proposal.GetCommand().GetEpochClaim() != nil {

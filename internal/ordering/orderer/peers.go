@@ -43,6 +43,7 @@ type peer struct {
 	silence   detector.Silence
 	roundTrip detector.Latency
 	stability detector.Stability
+	location  location
 	// slowTicks counts while another orderer would commit much faster.
 	slowTicks int
 	// unreceivedForwardCount counts the heartbeats that have reported a forwarded run since this orderer last received a run
@@ -57,7 +58,7 @@ func (p *peer) getIndex() int { return int(p.id - 1) }
 
 // forgetHeartbeat is for a peer that has restarted.
 func (p *peer) forgetHeartbeat() {
-	p.heartbeat, p.digest, p.hasMaxDelay, p.receivedForwardCount = nil, nil, false, 0
+	p.heartbeat, p.digest, p.hasMaxDelay, p.receivedForwardCount, p.location = nil, nil, false, 0, location{}
 }
 
 func (p *peer) getCommitLatency() time.Duration {
@@ -128,6 +129,7 @@ func (s *peerSet) tick() {
 	for _, other := range s.all {
 		other.silence.Tick(tickInterval)
 		other.roundTrip.Tick(tickInterval)
+		other.location.tick(other.heartbeat)
 	}
 	s.self.silence.Observe()
 	s.widenedTimeout = detector.WidenTimeouts(s.all, func(other *peer) *detector.Silence { return &other.silence })
@@ -193,7 +195,7 @@ type ownCondition struct {
 }
 
 func (s *peerSet) sendHeartbeats(own ownCondition) {
-	now := s.loop.Now()
+	now, distance := s.loop.Now(), s.measureDistance()
 	// Raft applies an entry only once it is on the orderer's own disk too.
 	commitLatency := max(own.writeLatency, s.measureMajorityLatency(func(other *peer) time.Duration {
 		return convertMicroseconds(other.heartbeat.GetWriteLatency())
@@ -204,14 +206,15 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 			MaxLag:   uint64(own.clocks.MaxLag.Microseconds()),
 			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
 			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()), ForwardedRunCount: own.forwardedRunCount,
-			ForwardedRunBytes: own.forwardedRunBytes, UnreachedPosition: own.unreachedPosition,
+			ForwardedRunBytes: own.forwardedRunBytes, UnreachedPosition: own.unreachedPosition, Distance: distance,
 		}
 		if recipient == s.self {
 			recipient.heartbeat = heartbeat
 			continue
 		}
 		if sendTime := recipient.heartbeat.GetSendTime(); sendTime != 0 {
-			heartbeat.EchoTime = sendTime + uint64(now.Sub(recipient.heardAt).Microseconds())
+			holdTime := uint64(now.Sub(recipient.heardAt).Microseconds())
+			heartbeat.EchoTime, heartbeat.EchoHoldTime = sendTime+holdTime, &holdTime
 		}
 		envelope := s.buildEnvelope(recipient)
 		envelope.Heartbeat, envelope.Digest = heartbeat, own.digest
@@ -243,5 +246,6 @@ func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) 
 	if sender.hasMaxDelay = echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation; sender.hasMaxDelay {
 		sender.maxDelay = max(0, sender.heardAt.Sub(s.origin)-convertMicroseconds(echoTime))
 		sender.roundTrip.Observe(sender.maxDelay)
+		sender.location.observeRoundTrip(sender.heartbeat, sender.maxDelay)
 	}
 }

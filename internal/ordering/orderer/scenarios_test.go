@@ -29,7 +29,7 @@ var regionRoundTrips = map[string]time.Duration{"ab": 30 * time.Millisecond, "ac
 //	kill, power-off, pause, resume, restart, stop, report-exit, isolate NAME...     only kill and stop close the sockets
 //	partition NAME... from=(NAME, ...), block NAME to=NAME, heal
 //	delay NAME... by=DURATION, slow-disk NAME... by=DURATION, flap NAME by=DURATION period=DURATION
-//	set-leader-zone ZONE, propose NODE, wait DURATION
+//	set-leader-zone [ZONE], propose NODE, wait DURATION
 //	run DURATION [nodes=(NAME, ...)] [max-latency=DURATION]     each node orders blocks and reads, one at a time
 //
 // run prints the leader, the number of elections, each node's stream source, and any latency above the limit.
@@ -93,7 +93,7 @@ func (s *scenario) runCommand(_ *testing.T, data *datadriven.TestData) string {
 	case "heal":
 		s.network.Heal()
 	case "set-leader-zone":
-		s.changeConfig(func(config *wire.Config) { config.OrderingLeaderZone = operands[0] })
+		s.changeConfig(func(config *wire.Config) { config.OrderingLeaderZone = strings.Join(operands, "") })
 	default:
 		for _, host := range s.findMachines(operands...) {
 			s.injectFault(data.Cmd, host, options)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -30,16 +32,24 @@ func (s succession) isInLeaderZone(candidate *peer) bool {
 	return config.GetOrderingLeaderZone() != "" && config.GetOrderers()[candidate.getIndex()].GetZone() == config.GetOrderingLeaderZone()
 }
 
+// isNearer reports whether candidate can lead, and is in a more central region than other.
+func (s succession) isNearer(candidate, other *peer) bool {
+	return chain.GetActiveVersion(s.getConfig()) >= version.V5 && s.peers.canLead(candidate) && candidate.location.isNearerThan(&other.location)
+}
+
 // listCandidates returns the orderers that can lead, best first: fast ones before slow ones, then those in the leader
-// zone, then by their distance from the last leader's ID. That leader comes last.
+// zone, then those in the most central region, then in the order of IDs after the last leader's. That leader comes last.
 func (s succession) listCandidates(lastLeaderID uint64) []*peer {
 	all := s.peers.all
 	candidates := slices.DeleteFunc(slices.Concat(all[lastLeaderID:], all[:lastLeaderID]), func(other *peer) bool { return !s.peers.canLead(other) })
 	getCost := func(candidate *peer) (cost int) {
 		if s.peers.isSlow(candidate, 0) {
-			cost += 2
+			cost += 4
 		}
 		if !s.isInLeaderZone(candidate) {
+			cost += 2
+		}
+		if slices.ContainsFunc(all, func(other *peer) bool { return s.isNearer(other, candidate) }) {
 			cost++
 		}
 		return cost
@@ -86,8 +96,11 @@ func (s succession) chooseTransferee(isStopping bool) (transferee *peer, reason 
 		case !candidate.stability.IsStable():
 		case self.slowTicks >= minSlowTicks:
 			return candidate, "another orderer would commit much faster"
-		case !s.isInLeaderZone(self) && s.isInLeaderZone(candidate) && !s.peers.isSlow(candidate, returnPenalty):
+		case s.isInLeaderZone(self) || s.peers.isSlow(candidate, returnPenalty):
+		case s.isInLeaderZone(candidate):
 			return candidate, "another orderer is in the leader zone"
+		case s.isNearer(candidate, self) && candidate.location.isSettled() && self.location.isSettled():
+			return candidate, "another orderer is in a more central region"
 		}
 	}
 	return nil, ""

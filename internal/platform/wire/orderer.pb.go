@@ -2177,7 +2177,12 @@ type PeerHeartbeat struct {
 	LoggedTime  uint64     `protobuf:"varint,21,opt,name=logged_time,json=loggedTime,proto3" json:"logged_time,omitempty"`
 	PendingStep *ClockStep `protobuf:"bytes,22,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
 	// As in OrdererHeartbeat.
-	MaxLag        uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	MaxLag uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	// The sender's shortest round trip to a majority plus that to the farthest orderer. It is unset until the sender has
+	// measured all, and is used only from cluster version 5 on.
+	Distance *uint64 `protobuf:"varint,160,opt,name=distance,proto3,oneof" json:"distance,omitempty"`
+	// The part of echo_time that the sender's clock has measured.
+	EchoHoldTime  *uint64 `protobuf:"varint,161,opt,name=echo_hold_time,json=echoHoldTime,proto3,oneof" json:"echo_hold_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,6 +2311,20 @@ func (x *PeerHeartbeat) GetPendingStep() *ClockStep {
 func (x *PeerHeartbeat) GetMaxLag() uint64 {
 	if x != nil {
 		return x.MaxLag
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetDistance() uint64 {
+	if x != nil && x.Distance != nil {
+		return *x.Distance
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetEchoHoldTime() uint64 {
+	if x != nil && x.EchoHoldTime != nil {
+		return *x.EchoHoldTime
 	}
 	return 0
 }
@@ -3020,7 +3039,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xdb\x04\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xc9\x05\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -3037,7 +3056,11 @@ const file_orderer_proto_rawDesc = "" +
 	"\vlogged_time\x18\x15 \x01(\x04R\n" +
 	"loggedTime\x12:\n" +
 	"\fpending_step\x18\x16 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\x12\x17\n" +
-	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"Y\n" +
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\x12 \n" +
+	"\bdistance\x18\xa0\x01 \x01(\x04H\x00R\bdistance\x88\x01\x01\x12*\n" +
+	"\x0eecho_hold_time\x18\xa1\x01 \x01(\x04H\x01R\fechoHoldTime\x88\x01\x01B\v\n" +
+	"\t_distanceB\x11\n" +
+	"\x0f_echo_hold_time\"Y\n" +
 	"\fNodePosition\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\"1\n" +
@@ -3188,6 +3211,7 @@ func file_orderer_proto_init() {
 		return
 	}
 	file_chain_proto_init()
+	file_orderer_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
