@@ -1,0 +1,225 @@
+package faults
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
+	"github.com/pollard-pay/pollard/internal/tools/loadgen"
+	"github.com/pollard-pay/pollard/test/harness"
+	"github.com/pollard-pay/pollard/test/harness/testproof"
+)
+
+var (
+	regionRate     = flag.Int("region-rate", 3000, "in BenchmarkRegions, the payments a second of all callers, who also read twice for each")
+	regionShards   = flag.Int("region-shards", 12, "in BenchmarkRegions, the number of shards")
+	regionNodes    = flag.Int("region-nodes", 2, "in BenchmarkRegions, the nodes of each region")
+	regionWorkers  = flag.Int("region-workers", 8, "in BenchmarkRegions, the sleeping prover workers of each region")
+	leaderZone     = flag.String("leader-zone", "", "in BenchmarkRegions, the argument of `pollard cluster set-leader-zone`")
+	generatorFlags = flag.String("generator-flags", "", "in BenchmarkRegions, further flags of `pollard bench`")
+	kernelSettings = flag.String("sysctl", "", "in BenchmarkRegions, a `file` of kernel settings for each region")
+)
+
+// regionRoundTrips are the distances between the regions a, b and c.
+var regionRoundTrips = [][]time.Duration{
+	{0, 30 * time.Millisecond, 60 * time.Millisecond},
+	{30 * time.Millisecond, 0, 70 * time.Millisecond},
+	{60 * time.Millisecond, 70 * time.Millisecond, 0},
+}
+
+// The load of BenchmarkRegions has these phases, of which the first is not measured.
+const (
+	warmupPhase, normalPhase, faultPhase, returnPhase = 4 * time.Second, 4 * time.Second, 8 * time.Second, 12 * time.Second
+	// generatorStartDelay lets all generators read their opening balances.
+	generatorStartDelay = 3 * time.Second
+)
+
+// regionalCluster has 5 orderers, and nodes and a sleeping prover in each of three regions.
+type regionalCluster struct {
+	*harness.Cluster
+	b       *testing.B
+	binary  string
+	regions []*region
+}
+
+// BenchmarkRegions measures the latencies of callers in three regions, through each fault and its end. It needs root.
+//
+//	go test ./test/faults -run NONE -bench Regions -benchtime 1x -v
+func BenchmarkRegions(b *testing.B) {
+	b.Run("no fault", func(b *testing.B) {
+		c := startRegionalCluster(b)
+		c.measureFault(c.regions, func() func() { return func() {} })
+	})
+	for _, fault := range []struct {
+		name        string
+		findProcess func(*api.GetStatusResponse) string
+	}{
+		{"node paused", func(status *api.GetStatusResponse) string { return status.Shards[0].Leader }},
+		{"ordering leader paused", (*api.GetStatusResponse).GetOrderingLeader},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			c := startRegionalCluster(b)
+			process := c.GetProcess(fault.findProcess(c.getStatus()))
+			c.measureFault(c.regions, func() func() {
+				process.Pause(b)
+				return func() { process.Resume(b) }
+			})
+		})
+	}
+	for index := range regionRoundTrips {
+		b.Run(fmt.Sprintf("region %c cut off", 'a'+index), func(b *testing.B) {
+			c := startRegionalCluster(b)
+			c.measureFault(slices.Delete(slices.Clone(c.regions), index, index+1), func() func() {
+				c.regions[index].isCutOff.Store(true)
+				return func() { c.regions[index].isCutOff.Store(false) }
+			})
+		})
+	}
+}
+
+func startRegionalCluster(b *testing.B) *regionalCluster {
+	c := &regionalCluster{Cluster: &harness.Cluster{Directory: b.TempDir()}, b: b, binary: harness.GetBinary(b), regions: startRegions(b, regionRoundTrips)}
+	topology, locations := map[string][]map[string]any{}, map[string]*region{}
+	addProcess := func(role string, location *region) map[string]any {
+		name := fmt.Sprint(role, "-", len(topology[role+"s"])+1)
+		fields := map[string]any{"name": name, "host": location.address, "zone": location.name, "port": 7400 + 10*len(locations)}
+		topology[role+"s"], locations[name] = append(topology[role+"s"], fields), location
+		return fields
+	}
+	for index := range ordererCount {
+		addProcess("orderer", c.regions[index%len(c.regions)])
+	}
+	for _, location := range c.regions {
+		for range *regionNodes {
+			addProcess("node", location)
+		}
+		addProcess("prover", location)["workers"] = *regionWorkers
+		if *kernelSettings != "" {
+			_, err := location.runCommand("sysctl", "--load="+*kernelSettings)
+			harness.RequireNoError(b, err)
+		}
+	}
+	content, err := json.Marshal(topology)
+	harness.RequireNoError(b, err)
+	topologyPath := filepath.Join(b.TempDir(), "topology.yaml")
+	harness.RequireNoError(b, os.WriteFile(topologyPath, content, 0o600))
+	b.Setenv(testproof.SleepVariable, "1")
+	harness.RunCommand(b, "init", "--topology", topologyPath, "--cluster-dir", c.Directory, "--accounts=120000", fmt.Sprint("--shards=", *regionShards)).RequireSuccess(b)
+
+	directory, err := config.Open(c.Directory)
+	harness.RequireNoError(b, err)
+	for _, member := range directory.Processes {
+		process := &harness.Process{ProcessRecord: launcher.NewProcessRecord(directory, member, launcher.Options{Executable: c.binary})}
+		harness.RequireNoError(b, process.StartFromThread(locations[member.Name].enterNamespace))
+		b.Cleanup(func() { process.Kill(b) })
+		c.Processes = append(c.Processes, process)
+	}
+	b.Cleanup(func() {
+		harness.RequireNoError(b, os.CopyFS(b.ArtifactDir(), os.DirFS(filepath.Join(c.Directory, "logs"))))
+	})
+	c.getStatus()
+	if *leaderZone != "" {
+		_, err := c.runClient(c.regions[0], "cluster", "set-leader-zone", *leaderZone)
+		harness.RequireNoError(b, err)
+	}
+	c.waitForStableLeaders()
+	return c
+}
+
+func (c *regionalCluster) runClient(location *region, arguments ...string) ([]byte, error) {
+	return location.runCommand(c.binary, append(arguments, "--client-config", c.GetClientConfigPath())...)
+}
+
+// getStatus waits until the status has no problem.
+func (c *regionalCluster) getStatus() *api.GetStatusResponse {
+	status := new(api.GetStatusResponse)
+	harness.WaitUntil(c.b, func() error {
+		output, err := c.runClient(c.regions[0], "status", "--json")
+		if err != nil {
+			return fmt.Errorf("%w\n%s", err, output)
+		}
+		return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(output, status)
+	})
+	return status
+}
+
+// countLeaderChanges returns the sum of the shards' epochs, and the ordering term.
+func countLeaderChanges(status *api.GetStatusResponse) (epochCount, termCount uint64) {
+	for _, shard := range status.Shards {
+		epochCount += shard.Epoch
+	}
+	for _, orderer := range status.Orderers {
+		termCount = max(termCount, orderer.Term)
+	}
+	return epochCount, termCount
+}
+
+// waitForStableLeaders outlasts the 5 s after which a shard returns to its preferred leader.
+func (c *regionalCluster) waitForStableLeaders() {
+	for previous := uint64(0); ; time.Sleep(6 * time.Second) {
+		epochCount, termCount := countLeaderChanges(c.getStatus())
+		if epochCount+termCount == previous {
+			return
+		}
+		previous = epochCount + termCount
+	}
+}
+
+// measureFault divides the load among callerRegions. startFault returns the function that ends the fault.
+func (c *regionalCluster) measureFault(callerRegions []*region, startFault func() func()) {
+	before, startTime := c.getStatus(), time.Now().Add(generatorStartDelay).Truncate(time.Second).Add(time.Second)
+	reports := make([]loadgen.Report, len(callerRegions))
+	var generators errgroup.Group
+	for index, location := range callerRegions {
+		rate := *regionRate / len(callerRegions)
+		arguments := strings.Fields(fmt.Sprintf(
+			"bench --json --retry-refusals --cross-shard 0.96 --skew 0.99 --skew-per-shard --batch-size 50 --batch-interval 5ms --rate %d --read-rate %d "+
+				"--partition %d --partition-count %d --start-at %s --warmup %s --duration %s %s",
+			rate, 2*rate, index, len(callerRegions), startTime.Format(time.RFC3339), warmupPhase, normalPhase+faultPhase+returnPhase, *generatorFlags))
+		generators.Go(func() error {
+			output, err := c.runClient(location, arguments...)
+			if err != nil {
+				return fmt.Errorf("%w\n%s", err, output)
+			}
+			return json.Unmarshal(output, &reports[index])
+		})
+	}
+	time.Sleep(time.Until(startTime.Add(warmupPhase + normalPhase)))
+	endFault := startFault()
+	time.Sleep(faultPhase)
+	endFault()
+	harness.RequireNoError(c.b, generators.Wait())
+
+	for index, report := range reports {
+		c.reportLatencies(callerRegions[index].name, &report)
+	}
+	after := c.getStatus()
+	epochsBefore, termsBefore := countLeaderChanges(before)
+	epochsAfter, termsAfter := countLeaderChanges(after)
+	c.b.Logf("%d shard leader changes and %d ordering terms; %s led before and %s after", epochsAfter-epochsBefore, termsAfter-termsBefore, before.OrderingLeader, after.OrderingLeader)
+	c.b.ReportMetric(0, "ns/op")
+}
+
+func (c *regionalCluster) reportLatencies(regionName string, report *loadgen.Report) {
+	var latencies []int
+	for _, interval := range report.Timeline {
+		latencies = append(latencies, int(interval.FinalP99))
+	}
+	c.b.Logf("callers in %s: final p50 %.0f and p99 %.0f ms; balance %.0f and %.0f; receipt %.0f and %.0f; %d refused, %d dropped, %d unknown, %d failed reads; final p99 of each second %v",
+		regionName, report.FinalP50, report.FinalP99, report.BalanceReadP50, report.BalanceReadP99, report.ReceiptReadP50, report.ReceiptReadP99,
+		report.Refused, report.Dropped, report.Unknown, report.FailedReadCount, latencies)
+	c.b.ReportMetric(report.WorstWindowP99, regionName+"-worst-second-ms")
+	c.b.ReportMetric(max(report.BalanceReadP99, report.ReceiptReadP99), regionName+"-read-p99-ms")
+}
