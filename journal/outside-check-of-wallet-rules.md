@@ -55,7 +55,10 @@ So this is the deviation above, with one more way to reach it, and the manual no
 | Mark each debit that no limit counted, in the body | Exact, for a new resolved field and a branch for every account that has a sum. It would allow a day's statement to exceed the limit, which the rule exists to prevent |
 | **Keep the rule and state it** | Chosen. The account spends less by at most its debits in flight at that midnight, and only if its limit is removed and returns within a day |
 
-## Open: three seeds report a drop under a tolerated fault
+## Three seeds reported a drop under a tolerated fault
 
-Of 1,000 simulation seeds on the same code, 161, 233 and 800 fail `checkNothingDropped`, and no other check. In the two logs that we read, the leader did not change during the prover's fault. A later fault then crashed it, and the dropped operation's
-block came after the last adopted one. So the check probably blames the tolerated fault for a drop that the crash caused, which the promises allow. We have not confirmed that, or found why the call was still open then.
+Of 1,000 simulation seeds on the same code, 161, 233 and 800 failed `checkNothingDropped`, and no other check. The test ended a phase with one probe through each shard, and assumed that every earlier call was ordered by then. That held while a
+leader ran operations in the order of arrival. Now a payer can [wait for ordered state](rejections-rest-on-ordered-state.md) while a probe passes it. The three operations ran 0.5, 0.9 and 2.0 s after their calls, and the next phase crashed their leaders,
+which may drop them.
+
+The phase now waits until each of its calls has ended, and then probes. That checks every receipt as before, and also that each call ends. It replaces an exemption for linked groups across shards, which had the same cause.

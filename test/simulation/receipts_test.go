@@ -30,8 +30,6 @@ type attempt struct {
 	receipts  []timedReceipt
 	// isFinished is set by the last receipt. It stays false if the node stops first.
 	isFinished bool
-	// hasSeveralSteps is set if the call has a linked group across shards.
-	hasSeveralSteps bool
 }
 
 type timedReceipt struct {

@@ -72,10 +72,16 @@ func (s *simulation) requireTolerance(current toleratedFault) {
 	if s.failure != nil {
 		s.failure = fmt.Errorf("while %s: %w", current.name, s.failure)
 	} else if current.dropsNothing {
-		// The blocks of this phase must be ordered before other faults may drop them.
-		endTime := s.Now()
+		// The blocks of this phase must be ordered before other faults may drop them. An operation that waits for ordered state or
+		// for an escrow runs after later ones, so the probes follow the end of every call.
+		s.waitUntilResolved(func() string {
+			if index := slices.IndexFunc(attempts, func(current *attempt) bool { return !current.isFinished }); index >= 0 {
+				return fmt.Sprintf("%v does not end", attempts[index].invocation)
+			}
+			return ""
+		})
 		s.requireFinality(s.nodes[0], s.listShards())
-		s.deferCheck(func(reference *model) error { return reference.checkNothingDropped(current.name, attempts, endTime) })
+		s.deferCheck(func(reference *model) error { return reference.checkNothingDropped(current.name, attempts) })
 	}
 }
 
@@ -90,12 +96,11 @@ func (s *simulation) listServiceableShards(lost []*machine) []block.ShardID {
 	})
 }
 
-// checkNothingDropped takes the attempts of a phase that ended at endTime. A call with several steps may take one in a later phase.
-func (m *model) checkNothingDropped(faultName string, attempts []*attempt, endTime time.Duration) error {
+func (m *model) checkNothingDropped(faultName string, attempts []*attempt) error {
 	for _, current := range attempts {
 		ordered := m.records[current.operation.Key()]
 		for _, answer := range current.receipts {
-			if answer.Status.IsPending() && (answer.time <= endTime || !current.hasSeveralSteps) && (ordered == nil || ordered.entry.Header.Epoch != answer.Epoch) {
+			if answer.Status.IsPending() && (ordered == nil || ordered.entry.Header.Epoch != answer.Epoch) {
 				return fmt.Errorf("while %s: an accepted operation was dropped: %v got %+v", faultName, current.invocation, answer.Receipt)
 			}
 		}

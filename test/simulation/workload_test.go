@@ -3,7 +3,6 @@ package simulation
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -138,11 +137,8 @@ func (s *simulation) requireAnswer(target *machine, call invocation, timeout tim
 func (s *simulation) submitBatch(target *machine, operations []*block.Operation, options receipt.Options) []*attempt {
 	call := s.beginCall(target)
 	attempts, requests := make([]*attempt, len(operations)), make([]block.Operation, len(operations))
-	hasSeveralSteps := slices.ContainsFunc(operations, func(operation *block.Operation) bool {
-		return operation.GetDetails().Link.Count > 0 && hasRemoteMember(s.generator.groups[operation.Key()], s.shardCount)
-	})
 	for index, operation := range operations {
-		attempts[index], requests[index] = &attempt{invocation: call, operation: operation, options: options, hasSeveralSteps: hasSeveralSteps}, *operation
+		attempts[index], requests[index] = &attempt{invocation: call, operation: operation, options: options}, *operation
 		if operation.Details != nil {
 			requests[index].Details = new(*operation.Details)
 		}
