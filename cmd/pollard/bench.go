@@ -78,6 +78,7 @@ func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags.Var(newIntegerValue(&o.BatchSize), "batch-size", "most transfers or reads in one request")
 	flags.Var((*durationValue)(&o.BatchInterval), "batch-interval", "interval at which due transfers are sent (default: 1ms per 150,000 transfers/s)")
 	flags.Var(newIntegerValue(&o.ConnectionCount), "connections", "connections to each node for --batch-size 1 (default: 1 per 25,000 calls/s, or up to 10,000 with --http1)")
+	flags.BoolVar(&o.SendsWholeCalls, "whole-calls", false, "send each batch to one node, as a caller without an SDK does")
 	flags.BoolVar(&o.UsesHTTP1, "http1", false, "use HTTP/1.1 for --batch-size 1 and --interface json")
 	flags.Var((*durationValue)(&o.AttemptTimeout), "attempt-timeout", "cancel and resend a call of --batch-size 1 that has no answer after this time")
 	flags.BoolVar(&o.RetryRefusals, "retry-refusals", false, "resend temporary refusals after their hint, until --timeout")

@@ -41,6 +41,8 @@ const (
 	// By default each node gets one HTTP/2 connection for each callRatePerConnection, so that several calls share a write.
 	callRatePerConnection = 25_000
 	// An HTTP/1.1 connection carries one call at a time, so its default is only an upper limit.
+	// maxWholeCallSize keeps a request within the initial window of an HTTP/2 stream.
+	maxWholeCallSize        = 100
 	defaultHTTP1Connections = 10_000
 	maxConnections          = 60_000
 	// maxTimelineIntervals limits the length of the timeline.
@@ -62,7 +64,9 @@ type Options struct {
 	// If it is 0, it is at least 1 ms and grows with Rate.
 	BatchSize     int
 	BatchInterval time.Duration
-	// ConnectionCount, UsesHTTP1 and AttemptTimeout apply to single calls. ConnectionCount is for each node, and 0 selects the
+	// SendsWholeCalls sends each batch to one node, as a caller without an SDK does.
+	SendsWholeCalls bool
+	// ConnectionCount, UsesHTTP1 and AttemptTimeout apply to single and whole calls. ConnectionCount is for each node, and 0 selects the
 	// default. A call without an answer within a positive AttemptTimeout is cancelled and resent.
 	ConnectionCount int
 	UsesHTTP1       bool
@@ -126,14 +130,14 @@ func (o *Options) getCallSize() int {
 
 // makesSingleCalls reports whether the load bypasses the SDK, which alone knows what every proxy passes.
 func (o *Options) makesSingleCalls() bool {
-	return o.BatchSize == 1 && (o.Interface == InterfaceGRPC || o.Interface == InterfaceJSON) && !o.Config.ViaProxy
+	return (o.BatchSize == 1 || o.SendsWholeCalls) && (o.Interface == InterfaceGRPC || o.Interface == InterfaceJSON) && !o.Config.ViaProxy
 }
 
 func (o *Options) getConnectionCount() int {
 	if o.UsesHTTP1 {
 		return cmp.Or(o.ConnectionCount, defaultHTTP1Connections)
 	}
-	return cmp.Or(o.ConnectionCount, int(math.Ceil((o.Rate+o.ReadRate+o.StatementRate)/callRatePerConnection)))
+	return cmp.Or(o.ConnectionCount, int(math.Ceil(((o.Rate+o.ReadRate)/float64(o.BatchSize)+o.StatementRate)/callRatePerConnection)))
 }
 
 func (o *Options) validate() error {
@@ -143,8 +147,11 @@ func (o *Options) validate() error {
 	if o.Trace != nil && o.PartitionCount != 1 {
 		return errors.New("--partition-count does not apply to --trace")
 	}
+	if o.SendsWholeCalls && (!o.makesSingleCalls() || o.BatchSize > maxWholeCallSize) {
+		return fmt.Errorf("--whole-calls needs a --batch-size of at most %d, --interface grpc or json, and no proxy", maxWholeCallSize)
+	}
 	if (o.ConnectionCount != 0 || o.UsesHTTP1 || o.AttemptTimeout != 0) && !o.makesSingleCalls() {
-		return errors.New("--connections, --http1 and --attempt-timeout need --batch-size 1, --interface grpc or json, and no proxy")
+		return errors.New("--connections, --http1 and --attempt-timeout need --batch-size 1 or --whole-calls, --interface grpc or json, and no proxy")
 	}
 	if o.UsesHTTP1 && o.Interface != InterfaceJSON {
 		return errors.New("--http1 needs --interface json, since gRPC needs HTTP/2")

@@ -17,68 +17,116 @@ import (
 const overloadRetryDelay = 250 * time.Millisecond
 
 func (s *singleCaller) submitBatch(b *batch, onUpdates func([]client.Update)) {
-	next := &b.transfers[0].payment
-	handler := &transferHandler{caller: s, onUpdates: onUpdates}
-	handler.update[0].ID, handler.update[0].From = next.id, next.from
-	request := &pollardv1.CreateTransfersRequest{Transfers: []*pollardv1.Transfer{next.createMessage()}}
-	s.startCall(pollardv1connect.LedgerServiceCreateTransfersProcedure, request, next.from, handler)
+	handler := &transferHandler{caller: s, batch: b, onUpdates: onUpdates, open: make([]openTransfer, len(b.transfers))}
+	for index := range b.transfers {
+		update := &handler.open[index].update
+		update.Index, update.ID, update.From = index, b.transfers[index].id, b.transfers[index].from
+	}
+	s.startCall(pollardv1connect.LedgerServiceCreateTransfersProcedure, handler.createRequest(), b.transfers[0].from, handler)
 }
 
-// transferHandler resends a transfer under its ID until it has an outcome, by the SDK's rules.
+// transferHandler resends each transfer of a call under its ID until it has an outcome, by the SDK's rules.
 type transferHandler struct {
 	caller    *singleCaller
+	batch     *batch
 	onUpdates func([]client.Update)
+	// open has the transfers of the call's newest attempt, in its order.
+	open []openTransfer
+}
+
+type openTransfer struct {
 	// update has the receipt to report if the call ends now.
-	update [1]client.Update
+	update client.Update
 	// isInDoubt is set once an attempt may have executed the transfer. A refusal describes one attempt, so from then on none is reported.
 	isInDoubt bool
 }
 
+func (h *transferHandler) createRequest() *pollardv1.CreateTransfersRequest {
+	transfers := make([]*pollardv1.Transfer, len(h.open))
+	for position := range h.open {
+		transfers[position] = h.batch.transfers[h.open[position].update.Index].createMessage()
+	}
+	return &pollardv1.CreateTransfersRequest{Transfers: transfers}
+}
+
 func (h *transferHandler) handleAnswer(call *singleCall, response []byte, err error) {
-	key := h.update[0].Key()
-	answer := client.Receipt{ID: key.ID, From: key.From}
-	if isRefusal(err) {
-		answer.Status, answer.Reason, answer.RetryAfter = client.StatusRefused, receipt.RefusalOverloaded.String(), overloadRetryDelay
-	} else if err == nil {
-		if err := h.caller.decodeReceipt(response, new(pollardv1.CreateTransfersResponse), &answer); err != nil {
-			h.handleAbort(fmt.Errorf("the answer to transfer %s of account %d: %w", key.ID, key.From, err))
+	answers := make([]client.Receipt, len(h.open))
+	for position := range answers {
+		answer := &answers[position]
+		answer.ID, answer.From = h.open[position].update.ID, h.open[position].update.From
+		if isRefusal(err) {
+			answer.Status, answer.Reason, answer.RetryAfter = client.StatusRefused, receipt.RefusalOverloaded.String(), overloadRetryDelay
+		}
+	}
+	if err == nil {
+		if err := h.caller.decodeReceipts(response, new(pollardv1.CreateTransfersResponse), answers); err != nil {
+			h.handleAbort(fmt.Errorf("the answer to transfer %s of account %d: %w", answers[0].ID, answers[0].From, err))
 			return
 		}
 	}
+	var retryAfter time.Duration
+	updates, remaining := make([]client.Update, 0, len(answers)), h.open[:0]
+	for position := range answers {
+		transfer, answer := h.open[position], &answers[position]
+		if transfer.applyAnswer(answer, h.caller.options.RetryRefusals) {
+			updates = append(updates, transfer.update)
+		}
+		if transfer.update.Last {
+			continue
+		}
+		remaining, retryAfter = append(remaining, transfer), max(retryAfter, answer.RetryAfter)
+		if err == nil && (answer.Status == client.StatusUnknown || answer.Reason == receipt.RefusalUnavailable.String() || call.isIndirect && answer.Status != client.StatusRefused) {
+			call.failedNode = call.node
+		}
+	}
+	h.open = remaining
+	if len(updates) > 0 {
+		h.onUpdates(updates)
+	}
+	if len(remaining) == 0 {
+		return
+	}
+	if len(remaining) < len(answers) {
+		call.request, _ = h.caller.encoding.MarshalAppend(nil, h.createRequest()) // The generator's messages are valid.
+	}
+	call.scheduleResend(retryAfter)
+}
+
+// applyAnswer reports whether the answer to an attempt has changed update.
+func (t *openTransfer) applyAnswer(answer *client.Receipt, retriesRefusals bool) bool {
 	isRefused := answer.Status == client.StatusRefused
+	t.isInDoubt = t.isInDoubt || !isRefused && answer.Status != client.StatusDropped
 	switch {
-	case answer.IsOrdered(), isRefused && !h.isInDoubt && (answer.RetryAfter == 0 || !h.caller.options.RetryRefusals):
-		h.reportReceipt(&answer, true)
-		return
-	case isRefused && h.isInDoubt && answer.RetryAfter == 0:
-		h.handleAbort(context.DeadlineExceeded)
-		return
-	case answer.IsPending(), answer.Status == client.StatusDropped, isRefused && !h.isInDoubt:
-		h.reportReceipt(&answer, false)
+	case answer.IsOrdered(), isRefused && !t.isInDoubt && (answer.RetryAfter == 0 || !retriesRefusals):
+		t.update.Receipt, t.update.Last = *answer, true
+	case isRefused && t.isInDoubt && answer.RetryAfter == 0:
+		t.abort()
+	case answer.IsPending(), answer.Status == client.StatusDropped, isRefused && !t.isInDoubt:
+		t.update.Receipt = *answer
+	default:
+		return false
 	}
-	if !isRefused && answer.Status != client.StatusDropped {
-		h.isInDoubt = true
+	return true
+}
+
+// abort ends the transfer with an unknown outcome, unless every attempt was refused.
+func (t *openTransfer) abort() {
+	if t.isInDoubt || t.update.Status != client.StatusRefused {
+		t.update.Receipt = client.Receipt{ID: t.update.ID, From: t.update.From}
 	}
-	if err == nil && (answer.Status == client.StatusUnknown || answer.Reason == receipt.RefusalUnavailable.String() || call.isIndirect && !isRefused) {
-		call.failedNode = call.node
-	}
-	call.scheduleResend(answer.RetryAfter)
+	t.update.Last = true
 }
 
 func (h *transferHandler) handleAbort(err error) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		h.caller.stop(err)
 	}
-	last := h.update[0].Receipt
-	if h.isInDoubt || last.Status != client.StatusRefused {
-		last = client.Receipt{ID: last.ID, From: last.From}
+	updates := make([]client.Update, len(h.open))
+	for position := range h.open {
+		h.open[position].abort()
+		updates[position] = h.open[position].update
 	}
-	h.reportReceipt(&last, true)
-}
-
-func (h *transferHandler) reportReceipt(answer *client.Receipt, isLast bool) {
-	h.update[0].Receipt, h.update[0].Last = *answer, isLast
-	h.onUpdates(h.update[:])
+	h.onUpdates(updates)
 }
 
 // readHandler resends a read after a temporary error. It gets the response or the error that ends the call.
@@ -111,18 +159,20 @@ func (s *singleCaller) startRead(procedure string, request any, account uint64, 
 }
 
 func (s *singleCaller) readAccounts(ids []uint64, done func([]client.Account, error)) {
-	accounts := make([]client.Account, 1)
+	accounts := make([]client.Account, len(ids))
 	s.startRead(pollardv1connect.LedgerServiceGetAccountsProcedure, &pollardv1.GetAccountsRequest{Ids: ids}, ids[0],
-		func(response []byte) error { return s.decodeAccount(response, &accounts[0]) }, func(err error) { done(accounts, err) })
+		func(response []byte) error { return s.decodeAccounts(response, accounts) }, func(err error) { done(accounts, err) })
 }
 
 func (s *singleCaller) readReceipts(keys []client.Key, done func([]client.Receipt, error)) {
-	key := keys[0]
-	receipts := []client.Receipt{{ID: key.ID, From: key.From}}
-	request := &pollardv1.GetTransfersRequest{Keys: []*pollardv1.TransferKey{{Id: key.ID.String(), From: key.From}}, StatusOnly: true}
-	s.startRead(pollardv1connect.LedgerServiceGetTransfersProcedure, request, key.From,
+	receipts, request := make([]client.Receipt, len(keys)), &pollardv1.GetTransfersRequest{Keys: make([]*pollardv1.TransferKey, len(keys)), StatusOnly: true}
+	for index, key := range keys {
+		receipts[index].ID, receipts[index].From = key.ID, key.From
+		request.Keys[index] = &pollardv1.TransferKey{Id: key.ID.String(), From: key.From}
+	}
+	s.startRead(pollardv1connect.LedgerServiceGetTransfersProcedure, request, keys[0].From,
 		func(response []byte) error {
-			return s.decodeReceipt(response, new(pollardv1.GetTransfersResponse), &receipts[0])
+			return s.decodeReceipts(response, new(pollardv1.GetTransfersResponse), receipts)
 		},
 		func(err error) { done(receipts, err) })
 }
@@ -133,35 +183,38 @@ func (s *singleCaller) readEntries(request *pollardv1.ListEntriesRequest, done f
 		func(response []byte) error { return s.encoding.Unmarshal(response, page) }, func(err error) { done(page, err) })
 }
 
-// decodeAccount sets the fields of account that the checks use.
-func (s *singleCaller) decodeAccount(encoded []byte, account *client.Account) error {
+// decodeAccounts sets the fields of accounts that the checks use.
+func (s *singleCaller) decodeAccounts(encoded []byte, accounts []client.Account) error {
 	response := new(pollardv1.GetAccountsResponse)
 	if err := s.encoding.Unmarshal(encoded, response); err != nil {
 		return err
 	}
-	accounts := response.GetAccounts()
-	if len(accounts) != 1 {
-		return fmt.Errorf("the response has %d accounts, expected 1", len(accounts))
+	if count := len(response.GetAccounts()); count != len(accounts) {
+		return fmt.Errorf("the response has %d accounts, expected %d", count, len(accounts))
 	}
-	account.ID, account.Height, account.Balance = accounts[0].GetId(), response.GetHeight(), accounts[0].GetBalance()
+	for index, message := range response.GetAccounts() {
+		account := &accounts[index]
+		account.ID, account.Height, account.Balance = message.GetId(), response.GetHeight(), message.GetBalance()
+	}
 	return nil
 }
 
-// decodeReceipt completes answer, whose ID and From the receipt must have.
-func (s *singleCaller) decodeReceipt(encoded []byte, response interface{ GetReceipts() []*pollardv1.Receipt }, answer *client.Receipt) error {
+// decodeReceipts completes answers, whose ID and From the receipts must have.
+func (s *singleCaller) decodeReceipts(encoded []byte, response interface{ GetReceipts() []*pollardv1.Receipt }, answers []client.Receipt) error {
 	if err := s.encoding.Unmarshal(encoded, response); err != nil {
 		return err
 	}
-	receipts := response.GetReceipts()
-	if len(receipts) != 1 {
-		return fmt.Errorf("the response has %d receipts, expected 1", len(receipts))
+	if count := len(response.GetReceipts()); count != len(answers) {
+		return fmt.Errorf("the response has %d receipts, expected %d", count, len(answers))
 	}
-	message := receipts[0]
-	if id, _ := syntax.ParseUUID(message.GetId()); id != answer.ID || message.GetFrom() != answer.From {
-		return fmt.Errorf("the receipt is about transfer %q of account %d, expected %s of %d", message.GetId(), message.GetFrom(), answer.ID, answer.From)
+	for index, message := range response.GetReceipts() {
+		answer := &answers[index]
+		if id, _ := syntax.ParseUUID(message.GetId()); id != answer.ID || message.GetFrom() != answer.From {
+			return fmt.Errorf("the receipt is about transfer %q of account %d, expected %s of %d", message.GetId(), message.GetFrom(), answer.ID, answer.From)
+		}
+		answer.Status, answer.Shard, answer.Reason, answer.Message = message.GetStatus(), message.GetShard(), message.GetReason(), message.GetMessage()
+		answer.Epoch, answer.Number, answer.Height = message.GetEpoch(), message.GetNumber(), message.GetHeight()
+		answer.RetryAfter = time.Duration(message.GetRetryAfterMs()) * time.Millisecond
 	}
-	answer.Status, answer.Shard, answer.Reason, answer.Message = message.GetStatus(), message.GetShard(), message.GetReason(), message.GetMessage()
-	answer.Epoch, answer.Number, answer.Height = message.GetEpoch(), message.GetNumber(), message.GetHeight()
-	answer.RetryAfter = time.Duration(message.GetRetryAfterMs()) * time.Millisecond
 	return nil
 }

@@ -15,12 +15,16 @@ func runForEachProtocol(t *testing.T, test func(*testing.T, func(*fakeledger.Clu
 	t.Helper()
 	for name, protocol := range map[string]Options{
 		"grpc": {Interface: InterfaceGRPC}, "json": {Interface: InterfaceJSON}, "http1": {Interface: InterfaceJSON, UsesHTTP1: true},
+		"whole calls": {Interface: InterfaceGRPC, SendsWholeCalls: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, func(cluster *fakeledger.Cluster) Options {
 				options := newTestOptions(cluster)
 				options.BatchSize, options.Interface, options.UsesHTTP1 = 1, protocol.Interface, protocol.UsesHTTP1
+				if protocol.SendsWholeCalls {
+					options.SendsWholeCalls, options.BatchSize, options.BatchInterval = true, 10, 20*time.Millisecond
+				}
 				return options
 			})
 		})

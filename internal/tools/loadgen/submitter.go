@@ -48,8 +48,12 @@ func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
 	var due, sorted []payment
 	flush := func() {
 		s.recorder.bindPayments(due)
-		sorted = sortByShard(sorted, due, len(s.recorder.Shards))
-		for chunk := range slices.Chunk(sorted, s.options.getCallSize()) {
+		ordered := due
+		if !s.options.SendsWholeCalls {
+			sorted = sortByShard(sorted, due, len(s.recorder.Shards))
+			ordered = sorted
+		}
+		for chunk := range slices.Chunk(ordered, s.options.getCallSize()) {
 			s.submitPayments(chunk)
 		}
 		due = due[:0]

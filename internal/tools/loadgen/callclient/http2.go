@@ -26,7 +26,9 @@ const (
 	// RFC 9113 defines these initial values.
 	initialWindowBytes = 65535
 	headerTableBytes   = 4096
-	maxStreamID        = math.MaxInt32
+	// maxDataFrameBytes is the size that every server accepts.
+	maxDataFrameBytes = 1 << 14
+	maxStreamID       = math.MaxInt32
 )
 
 // http2Set has a fixed number of slots, each of which replaces its connection when that ends.
@@ -176,6 +178,9 @@ func (h *http2Connection) startStream(call *Call) bool {
 	binary.BigEndian.PutUint32(prefix[1:], uint32(len(call.Request)))
 	h.scratch.Write(prefix[:prefixBytes])
 	h.scratch.Write(call.Request)
+	for h.scratch.Len() > maxDataFrameBytes {
+		_ = h.writer.WriteData(call.streamID, false, h.scratch.Next(maxDataFrameBytes))
+	}
 	_ = h.writer.WriteData(call.streamID, true, h.scratch.Bytes())
 	h.wakeWriter()
 	return true
