@@ -30,7 +30,7 @@ const (
 	connectDelay = 100 * time.Millisecond
 )
 
-// singleCaller sends one transfer or read in each call, at a fraction of the SDK's cost. It shares the SDK's routing and
+// singleCaller sends each call as one request to one node, at a fraction of the SDK's cost. It shares the SDK's routing and
 // detection of failed nodes.
 type singleCaller struct {
 	options  *Options
@@ -147,7 +147,7 @@ func (c *singleCall) sendAttempt(remaining time.Duration) {
 		return
 	}
 	selectTarget := table.routes.SelectReadTarget
-	if c.procedure == pollardv1connect.LedgerServiceCreateTransfersProcedure {
+	if c.procedure == pollardv1connect.LedgerServiceCreateTransfersProcedure && !c.caller.options.SendsWholeCalls {
 		selectTarget = table.routes.SelectTarget
 	}
 	index := selectTarget(c.account, c.failedNode)
