@@ -1,10 +1,30 @@
-# A step in load is partly refused beside another token
+# A step in load must not be refused
 
-**Found by** a review of this journal. A step to 80,000 operations a second on four idle cores is refused in part for 7.8 s.
+## Problem
 
-**Cause.** A token's allowance grows by 2% per window, because the only sign of spare provers is the receipts' latency, which shows an increase a proof later.
+The national peak rises from 100,000 to 1,000,000 payments a second within 2 s, and may lose a third of its 24 nodes. A first finding was that a step to 80,000 a second on four idle
+cores was refused in part for 7.8 s beside another token. [The first fix](overload.md#a-step-in-load) began each limit at the capacity, and lowered it when blocks waited for a prover.
 
-**Open. No fix was tried.** A faster growth lets a flood delay the other token, which is what the limit prevents. A fix needs an earlier sign of the provers' spare capacity.
-Until the first receipts, a step that fits and a flood of the provers give the policy the same inputs, so no change of its constants admits the one and limits the other.
+That is not enough. [At a million a second](where-the-time-goes.md#phases) the typical block waited 208 ms for a prover, and the cluster kept up. Both limits then fell back to the observed rate.
+We went through every limit on a payment's way on paper, and tested those with little margin.
 
-**Test.** `TestStepInLoadIsAdmittedByAnIdleNode`, an expected failure.
+| Limit | The peak needs, after the loss of a third | It was | It is |
+| --- | --- | --- | --- |
+| A token beside another, on a node of 8 cores | 62,500 a second, or 94,000 on a busy node | 32,768 and twice the usual rate | 96,000 and twice the usual rate |
+| Reads that a delayed node admits | 21,600 calls a second, with 16 elements as one call | 16,000 | 24,000 |
+| A shard's backlog while blocks wait for provers | A weight of 31,000 a second for 2 s, or twice that on a busy shard | 49,152, or 3.4 s of the ordered rate. That is 0 for a new leader, and decays during a pause | At least what its share of the workers proves in 3 s: 198,000 with proofs of 0.4 s |
+| A payee's inbox | 15,600 a second, or 58,000 for the shard of the most popular payee | 81,920 and the recent rate | The same share |
+| Operations that wait at a router | 31,000 in 2 s | 131,072 | Unchanged |
+| Memory of open calls | Every call open for 2 s | 4 GiB | Unchanged |
+
+Distance is no signal of the shedder, which sees only the wait in a socket and for a core. It can lengthen a block's wait for a prover, which now lowers no limit below the peak.
+
+## Decisions
+
+**The least allowance is the rate that the shedder guarantees.** Nothing tells a flood from a step by its rate and the provers' wait. A batch's size does, since wallets send up to 100 payments in a call.
+So a token that has exceeded its limit pays six times for a batch of 1,024 or more, instead of twice from 4,096. Its least and greatest rates stay as they were, and its first second is a third.
+The price is that a flood of small calls keeps three times as much as before.
+
+**The share of the provers raises the cap on blocks only for a heavy backlog.** Otherwise a large pool would permit many nearly empty blocks.
+
+**Tests.** `TestNationalStepIsAdmittedBesideAnotherToken` and `TestShareOfTheProversAdmitsABacklogWithoutAnOrderedRate`.

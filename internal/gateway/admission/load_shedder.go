@@ -15,6 +15,8 @@ const (
 	loadWindow = 200 * time.Millisecond
 	// graceTime covers a node that takes over shards, which is saturated for a second whatever it refuses.
 	graceTime = 2 * time.Second
+	// guaranteedOperationRate is per core and second. That many single payments take about a quarter of the core.
+	guaranteedOperationRate = 12_000
 )
 
 // delays are what work waits for at present.
@@ -32,11 +34,11 @@ type shedLimits struct {
 	burst float64
 }
 
-// Reads have the lower targets, so they are shed first, and operations only if that is not enough. 12,000 single payments take
-// about a quarter of a core. If even the refusals saturate a node, flow control so holds back calls while payments continue.
+// Reads have the lower targets, so they are shed first, and operations only if that is not enough. If even the refusals saturate a
+// node, flow control holds back calls while payments continue.
 var (
-	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 2000, 2000, 256}
-	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, 12_000, 2000, 8192}
+	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 256}
+	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 8192}
 )
 
 // loadShedder bounds a node's queues by their delay. During an overload it refuses new work whenever a delay is above its

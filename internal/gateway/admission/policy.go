@@ -124,7 +124,7 @@ type Policy struct {
 func NewPolicy(memoryBytes int64, coreCount int, meter Meter) *Policy {
 	cores := float64(coreCount)
 	p := &Policy{
-		coreCount: cores, meter: meter, surges: surgeLimiter{coreCount: cores, allowance: maxSurgePerCore * cores}, delayEndTimes: map[*account]time.Time{},
+		coreCount: cores, meter: meter, surges: surgeLimiter{coreCount: cores, allowance: initialSurgePerCore * cores}, delayEndTimes: map[*account]time.Time{},
 		readShedder: loadShedder{limits: readLimits, coreCount: cores}, operationShedder: loadShedder{limits: operationLimits, coreCount: cores},
 	}
 	p.memory.limitBytes.Store(memoryBytes)

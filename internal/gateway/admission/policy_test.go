@@ -96,7 +96,7 @@ func TestNodeThatIsShortOfCPURefusesWithThatCause(t *testing.T) {
 }
 
 func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
-	// Rates are per millisecond. The allowance ranges from 16 to 131.
+	// Rates are per millisecond. The allowance ranges from 48 to 393.
 	for _, test := range []struct {
 		name                     string
 		offered, other           int
@@ -153,8 +153,8 @@ func TestStepInLoadIsAdmittedByAnIdleNode(t *testing.T) {
 	}
 }
 
-func TestSurgeOfFullBatchesGetsHalfOfTheAllowance(t *testing.T) {
-	for batchSize, expected := range map[int]int{512: 4 * minSurgePerCore, MaxBatchSize: 2 * minSurgePerCore} {
+func TestSurgeOfFullBatchesGetsAFractionOfTheAllowance(t *testing.T) {
+	for batchSize, expected := range map[int]int{512: 4 * minSurgePerCore, MaxBatchSize: 4 * minSurgePerCore / bulkWeight} {
 		const seconds = 100
 		p, admittedCount := newMeteredPolicy(func() time.Duration { return spareCoreWait }, getNoWait), 0
 		for millisecond := range seconds * 1000 {

@@ -6,12 +6,13 @@ import (
 )
 
 const (
-	// The allowance, in operations per second, ranges from a tenth of a node's CPU time to most of it.
-	minSurgePerCore, maxSurgePerCore = 4096, 32_768
+	// The allowance, in operations per second, starts at most of a node's CPU time. Its minimum is the rate that the loadShedder
+	// guarantees, since a cluster at its rated peak also has waits. Its maximum matters only to batches that count bulkWeight times.
+	minSurgePerCore, initialSurgePerCore, maxSurgePerCore = guaranteedOperationRate, 32_768, 98_304
 	// surgeBurstPerCore lets a token that has been idle submit a few full batches at once.
 	surgeBurstPerCore = 2048
-	// A limited token's batch of minBulkOperations counts twice: it arrives at once, and fills the blocks of others.
-	minBulkOperations = 4096
+	// A limited token's batch of minBulkOperations counts bulkWeight times: it arrives at once, and fills the blocks of others.
+	minBulkOperations, bulkWeight = 1024, 6
 
 	// The allowance changes by one of these factors in each surgeWindow. It grows slowly, since the provers' queue shows the
 	// effect of an increase only some blocks later.
@@ -60,7 +61,7 @@ func (s *surgeLimiter) adjustAllowance(now time.Time, meter Meter) {
 	case now.Sub(s.refusalTime) < usualRateWindow:
 		s.allowance = min(surgeIncrease*s.allowance, maxSurgePerCore*s.coreCount)
 	default:
-		s.allowance = maxSurgePerCore * s.coreCount
+		s.allowance = initialSurgePerCore * s.coreCount
 	}
 }
 
@@ -84,7 +85,7 @@ func (s *surgeLimiter) recordOperations(now time.Time, token *tokenSurge, count 
 	isLimited := now.Sub(token.refusalTime) <= time.Second
 	token.operations.deficit += float64(count)
 	if isLimited && count >= minBulkOperations {
-		token.operations.deficit += float64(count)
+		token.operations.deficit += float64((bulkWeight - 1) * count)
 	}
 	if elapsed := now.Sub(token.updateTime); elapsed >= surgeWindow {
 		rate := token.newCount / elapsed.Seconds()

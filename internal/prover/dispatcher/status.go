@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,16 @@ func (s Status) CountUnqueuedWorkers(shard block.ShardID) (count int) {
 		}
 	}
 	return count
+}
+
+// ComputeWorkerShare returns the workers that shard gets if each prover divides its own equally among the shards that it serves.
+func (s Status) ComputeWorkerShare(shard block.ShardID) (share float64) {
+	for index := range s.Provers {
+		if prover := &s.Provers[index]; prover.takesJobs(shard) {
+			share += float64(prover.Workers) / float64(cmp.Or(len(prover.config.GetShards()), len(s.config.GetPlacements()), 1))
+		}
+	}
+	return share
 }
 
 // ListProversWithoutJobs names the provers that answer but receive no jobs.

@@ -94,7 +94,7 @@ type admission struct {
 
 	limits backlogLimits
 	// weightLimit is limits.weight or, on a busy shard, what it gets ordered within the cap on age: its wait is then no
-	// longer than a quiet shard's. Free provers raise it too. It includes the part that callerShareRatio keeps free.
+	// longer than a quiet shard's. Free provers and the shard's share of all raise it too. It includes the part that callerShareRatio keeps free.
 	weightLimit int
 	// blockLimit is limits.blockCount, plus the blocks that a busy shard needs for its further weight.
 	blockLimit int
@@ -113,7 +113,11 @@ func (a *admission) updateLimits() {
 	a.orderedWeightRate -= a.orderedWeightRate / ticksPerSecond
 	a.limits = computeBacklogLimits(a.env.View.Config.GetProofTime(), a.env.ProofSlowdown)
 	weight := max(a.limits.weight, min(max(int(float64(a.orderedWeightRate)*a.limits.age.Seconds()), a.computeFreeWeight()), maxScaledWeight))
-	a.weightLimit, a.blockLimit = weight+weight/callerShareRatio, a.limits.blockCount+(weight-a.limits.weight)/block.MaxSegmentCredits
+	// The share of the provers permits further blocks only once the backlog is that heavy.
+	shareWeight := a.computeShareWeight()
+	a.blockLimit = a.limits.blockCount + (max(weight, min(shareWeight, a.backlog.weight))-a.limits.weight)/block.MaxSegmentCredits
+	weight = max(weight, shareWeight)
+	a.weightLimit, a.limits.inboxCredits = weight+weight/callerShareRatio, max(a.limits.inboxCredits, uint64(shareWeight))
 	// Slow links or disks allow older and more blocks, but no more weight.
 	extraAge := min(a.env.StepDelay.GetTimeout(minOrderingTime, orderingSteps), maxOrderingTime) - minOrderingTime
 	a.limits.age += extraAge
@@ -132,6 +136,13 @@ func (a *admission) computeFreeWeight() int {
 		return 0
 	}
 	return 2 * a.env.UnqueuedWorkerCount * block.MaxWeight
+}
+
+// computeShareWeight returns the weight that the shard's share of the provers proves in minOrderingTime. Unlike the ordered rate,
+// it holds for a new leader, through a pause of the ordering, and while blocks wait for a worker.
+func (a *admission) computeShareWeight() int {
+	proofSeconds := a.env.View.Config.GetProofTime().Seconds() * max(a.env.ProofSlowdown, 1)
+	return int(min(a.env.WorkerShare*block.MaxWeight*minOrderingTime.Seconds()/proofSeconds, maxScaledWeight))
 }
 
 // getBackgroundWeightLimit returns the backlog up to which credits and expiries may open blocks, so that they cannot keep

@@ -178,6 +178,34 @@ func TestFreeProversAdmitAStepInLoad(t *testing.T) {
 	}
 }
 
+// A shard of the national peak has 15,600 operations a second and as many credits. Here it has twice that, a new leader, a third fewer
+// provers at twice the proof time, blocks that wait for them, and 2 s without an ordered block.
+func TestShareOfTheProversAdmitsABacklogWithoutAnOrderedRate(t *testing.T) {
+	const weightPerSecond, pauseSeconds = 62_400, 2
+	f := newFixture(t)
+	f.env.WorkerShare, f.env.ProofSlowdown = 310.*2/3/64, 2
+	f.env.View.Shards[1].InboxEnd = pauseSeconds * weightPerSecond
+	for tick := range pauseSeconds * ticksPerSecond {
+		f.advance(TickInterval)
+		if answers := f.submit("", f.newTransfers(weightPerSecond/ticksPerSecond, 2, 3)...); answers[len(answers)-1].Status != receipt.StatusAccepted {
+			t.Fatalf("tick %d has the answer %+v, expected an acceptance", tick, answers[len(answers)-1])
+		}
+	}
+	f.fillBacklog("")
+	if maxWeight := f.admission.computeShareWeight() + 2*block.MaxWeight; f.backlog.weight > maxWeight {
+		t.Errorf("the backlog has a weight of %d, expected at most %d", f.backlog.weight, maxWeight)
+	}
+}
+
+func TestShareOfTheProversPermitsNoFurtherLightBlocks(t *testing.T) {
+	f := newFixture(t)
+	expected := f.admission.blockLimit
+	f.env.WorkerShare = 100
+	if f.advance(TickInterval); f.admission.blockLimit != expected {
+		t.Errorf("an empty backlog may have %d blocks, expected %d", f.admission.blockLimit, expected)
+	}
+}
+
 func TestAdoptedBlocksKeepTheirAge(t *testing.T) {
 	previous := newFixture(t)
 	previous.submit("", previous.newTransfers(1, 2, 3)...)

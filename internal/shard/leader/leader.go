@@ -54,7 +54,9 @@ type Conditions struct {
 	ProofSlowdown float64
 	// UnqueuedWorkerCount is the number of the shard's prover workers, or 0 while any block of the node waits for one.
 	UnqueuedWorkerCount int
-	StepDelay           detector.StepDelay
+	// WorkerShare is the shard's equal share of the reachable prover workers.
+	WorkerShare float64
+	StepDelay   detector.StepDelay
 
 	AreDisksLow, IsChainDown, AreProversCongested bool
 	// IsViewStale means that NodeView may lack a closure that a caller has seen.

@@ -38,7 +38,7 @@ func (t *tenure) updateConditions(l *leader.Leader) {
 	env, provers := t.env, t.env.Dispatcher.Status()
 	*l.Conditions() = leader.Conditions{
 		Now: env.Loop.Now(), MaxLag: env.Chain.GetMaxLag(), LedgerTime: env.Chain.LedgerTime(),
-		View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
+		View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners, WorkerShare: provers.ComputeWorkerShare(env.Shard),
 		ProofSlowdown: provers.Slowdown, AreProversCongested: provers.CongestedShards[env.Shard], UnqueuedWorkerCount: provers.CountUnqueuedWorkers(env.Shard),
 		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= env.getTimeoutTicks(chainOutageTicks, chainOutageSteps),
 		// The staleness is read first, so that it applies to NodeView.
