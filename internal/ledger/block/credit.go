@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"unique"
+	"unsafe"
 
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
@@ -21,12 +21,24 @@ type Credit struct {
 	Reference string
 	Kind      Kind
 
-	// The remaining fields are the CreditDetails. A handle keeps a Credit small and comparable, but each new value takes a
-	// microsecond to intern. So only the tagged fields, which have few values, are behind one.
+	// The remaining fields are the CreditDetails.
 	hasRefunder      bool
 	targetID         OperationID
 	refundableAmount uint64
-	fields           unique.Handle[Fields]
+	fields           encodedFields
+}
+
+// encodedFields is the canonical encoding of tagged fields, or empty. It keeps a Credit small and comparable.
+type encodedFields string
+
+func encodeFields(fields *Fields) encodedFields {
+	var buffer [64]byte
+	return encodedFields(fieldTable.appendEncoding(buffer[:0], fields))
+}
+
+// decode requires that e is not empty.
+func (e encodedFields) decode() Fields {
+	return fieldTable.decode(codec.NewReader(unsafe.Slice(unsafe.StringData(string(e)), len(e))), audienceAudit)
 }
 
 // CreditDetails holds the fields that most credits do not need.
@@ -48,13 +60,13 @@ func (c *Credit) hasBaseDetails() bool {
 	return c.hasRefunder || c.refundableAmount != 0 || c.targetID != OperationID{}
 }
 
-func (c *Credit) hasFields() bool { return c.fields != unique.Handle[Fields]{} }
+func (c *Credit) hasFields() bool { return c.fields != "" }
 
 // GetDetails returns the argument of SetDetails.
 func (c *Credit) GetDetails() CreditDetails {
 	details := CreditDetails{TargetID: c.targetID, RefundableAmount: c.refundableAmount, HasRefunder: c.hasRefunder}
 	if c.hasFields() {
-		details.Fields = c.fields.Value()
+		details.Fields = c.fields.decode()
 	}
 	return details
 }
@@ -62,14 +74,14 @@ func (c *Credit) GetDetails() CreditDetails {
 // SetDetails replaces the credit's details.
 func (c *Credit) SetDetails(details CreditDetails) {
 	c.targetID, c.refundableAmount, c.hasRefunder = details.TargetID, details.RefundableAmount, details.HasRefunder
-	c.fields = unique.Handle[Fields]{}
+	c.fields = ""
 	if details.Fields != (Fields{}) {
-		c.fields = unique.Make(details.Fields)
+		c.fields = encodeFields(&details.Fields)
 	}
 }
 
 // IsForced reports whether the credit is exempt from its payee's incoming limits.
-func (c *Credit) IsForced() bool { return c.hasFields() && c.fields.Value().IsForced }
+func (c *Credit) IsForced() bool { return c.hasFields() && c.fields.decode().IsForced }
 
 // Key returns the identity of the operation that sent the credit.
 func (c *Credit) Key() Key { return Key{From: c.From, ID: c.ID} }
@@ -84,7 +96,7 @@ func (c *Credit) AppendEncoding(buffer []byte) []byte {
 	}
 	if c.hasFields() {
 		buffer[kindOffset] |= hasFieldsFlag
-		buffer = c.fields.Value().appendEncoding(buffer)
+		buffer = append(buffer, c.fields...)
 	}
 	return buffer
 }
@@ -109,7 +121,11 @@ func (c *Credit) Decode(reader *codec.Reader) {
 		if c.Kind.ConcernsEscrow() {
 			visible = audienceAudit
 		}
-		c.fields = unique.Make(fieldTable.decode(reader, visible))
+		start := reader.Offset()
+		fieldTable.decode(reader, visible)
+		if reader.Err() == nil {
+			c.fields = encodedFields(reader.GetBytesSince(start))
+		}
 	}
 }
 

@@ -91,8 +91,8 @@ func (o *Operation) GetDebitedAccount() AccountID {
 
 // GetDebitedAccount is that of the operation that sent the credit.
 func (c *Credit) GetDebitedAccount() AccountID {
-	if c.hasFields() && c.fields.Value().Stage == StagePayout {
-		return c.fields.Value().EscrowAccount
+	if c.hasFields() && c.fields.decode().Stage == StagePayout {
+		return c.fields.decode().EscrowAccount
 	}
 	return c.From
 }

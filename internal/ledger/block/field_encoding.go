@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
@@ -42,35 +43,48 @@ type fieldSpec[T any] struct {
 	audience audience
 	// getPointer returns the member's address.
 	getPointer func(*T) any
+	// layout is set by bindLayouts.
+	layout fieldLayout
 }
 
-// fieldSpecs has one element for each member of T, in ascending order of tags. Its methods take T by value, so that only
-// an operation with a tagged field pays for the heap copy that getPointer needs.
+// fieldSpecs has one element for each member of T, in ascending order of tags.
 type fieldSpecs[T any] []fieldSpec[T]
+
+// bindLayouts completes a table, and returns it.
+func (specs fieldSpecs[T]) bindLayouts() fieldSpecs[T] {
+	sample := new(T)
+	for index := range specs {
+		specs[index].layout = newFieldLayout(unsafe.Pointer(sample), specs[index].getValue(sample))
+	}
+	return specs
+}
 
 func (s *fieldSpec[T]) getValue(fields *T) reflect.Value {
 	return reflect.ValueOf(s.getPointer(fields)).Elem()
 }
 
-// appendEncoding requires that a field is set.
-func (specs fieldSpecs[T]) appendEncoding(buffer []byte, fields T) []byte {
-	countOffset := len(buffer)
-	buffer = append(buffer, 0)
+// appendEncoding appends nothing if no field is set.
+func (specs fieldSpecs[T]) appendEncoding(buffer []byte, fields *T) []byte {
+	base, countOffset := unsafe.Pointer(fields), len(buffer)
 	for index := range specs {
-		value := specs[index].getValue(&fields)
-		if value.IsZero() {
+		spec := &specs[index]
+		number := spec.layout.getNumber(base)
+		if number == 0 {
 			continue
 		}
+		if len(buffer) == countOffset {
+			buffer = append(buffer, 0)
+		}
 		buffer[countOffset]++
-		buffer = append(buffer, specs[index].tag)
-		switch value.Kind() {
-		case reflect.Bool:
-		case reflect.String:
-			buffer = codec.AppendString(buffer, value.String())
-		case reflect.Array:
-			buffer = append(buffer, value.Bytes()...)
+		buffer = append(buffer, spec.tag)
+		switch spec.layout.fieldType {
+		case boolField:
+		case stringField:
+			buffer = codec.AppendString(buffer, *spec.layout.getString(base))
+		case arrayField:
+			buffer = append(buffer, spec.layout.getBytes(base)...)
 		default:
-			buffer = binary.AppendUvarint(buffer, value.Uint())
+			buffer = binary.AppendUvarint(buffer, number)
 		}
 	}
 	return buffer
@@ -98,41 +112,42 @@ func (specs fieldSpecs[T]) decode(input *codec.Reader, reader audience) (fields 
 }
 
 func (s *fieldSpec[T]) decodeValue(input *codec.Reader, fields *T) {
-	value := s.getValue(fields)
-	switch value.Kind() {
-	case reflect.Bool:
-		value.SetBool(true)
-	case reflect.String:
-		value.SetString(string(input.ReadBytes(s.name, int(s.limit))))
-	case reflect.Array:
-		input.ReadFixed(value.Bytes())
+	base := unsafe.Pointer(fields)
+	switch s.layout.fieldType {
+	case boolField:
+		s.layout.setNumber(base, 1)
+	case stringField:
+		*s.layout.getString(base) = string(input.ReadBytes(s.name, int(s.limit)))
+	case arrayField:
+		input.ReadFixed(s.layout.getBytes(base))
 	default:
 		number := input.ReadUvarint()
 		if number > s.limit {
 			input.Failf("%s is %d, above the limit of %d", s.name, number, s.limit)
 		}
-		value.SetUint(number)
+		s.layout.setNumber(base, number)
 	}
-	if value.IsZero() {
+	if s.layout.getNumber(base) == 0 {
 		input.Failf("%s is encoded with the zero value", s.name)
 	}
 }
 
 // validate checks the fields of an operation of kind.
-func (specs fieldSpecs[T]) validate(fields T, kind Kind) error {
+func (specs fieldSpecs[T]) validate(fields *T, kind Kind) error {
+	base := unsafe.Pointer(fields)
 	for index := range specs {
 		spec := &specs[index]
-		switch value := spec.getValue(&fields); {
-		case value.IsZero():
+		switch number := spec.layout.getNumber(base); {
+		case number == 0:
 		case spec.kinds&(1<<kind) == 0:
 			return fmt.Errorf("%s does not apply to an operation of kind %s", spec.name, kind)
-		case value.CanUint() && value.Uint() > spec.limit:
-			return fmt.Errorf("%s %d is above the limit of %d", spec.name, value.Uint(), spec.limit)
-		case value.Kind() != reflect.String:
-		case uint64(value.Len()) > spec.limit:
-			return fmt.Errorf("%s has %d bytes, above the limit of %d", spec.name, value.Len(), spec.limit)
-		case !utf8.ValidString(value.String()) || strings.ContainsRune(value.String(), 0):
-			return fmt.Errorf("%s %q is not UTF-8 without NUL", spec.name, value.String())
+		case spec.layout.isInteger() && number > spec.limit:
+			return fmt.Errorf("%s %d is above the limit of %d", spec.name, number, spec.limit)
+		case spec.layout.fieldType != stringField:
+		case number > spec.limit:
+			return fmt.Errorf("%s has %d bytes, above the limit of %d", spec.name, number, spec.limit)
+		case !utf8.ValidString(*spec.layout.getString(base)) || strings.ContainsRune(*spec.layout.getString(base), 0):
+			return fmt.Errorf("%s %q is not UTF-8 without NUL", spec.name, *spec.layout.getString(base))
 		}
 	}
 	return nil
@@ -142,7 +157,7 @@ func (specs fieldSpecs[T]) validate(fields T, kind Kind) error {
 func (specs fieldSpecs[T]) selectVisible(fields T, reader audience) T {
 	for index := range specs {
 		if specs[index].audience < reader {
-			specs[index].getValue(&fields).SetZero()
+			specs[index].layout.clearField(unsafe.Pointer(&fields))
 		}
 	}
 	return fields

@@ -136,7 +136,7 @@ var fieldTable = fieldSpecs[Fields]{
 		tag: 28, name: "shortfall", limit: MaxAmount, kinds: 1 << KindTransfer, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.Shortfall },
 	},
-	// The last escrowRowCount rows are those of RemoteMember and EscrowTerms. Add any other row above them.
+	// The remaining rows are those of RemoteMember and EscrowTerms.
 	{
 		tag: 120, name: "escrow_account", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindCancel, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.EscrowAccount },
@@ -165,17 +165,7 @@ var fieldTable = fieldSpecs[Fields]{
 		tag: 126, name: "monthly_serial", limit: math.MaxUint64, kinds: remoteKinds | 1<<KindReturnEscrow, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.MonthlySerial },
 	},
-}
-
-const escrowRowCount = 7
-
-// getTable returns a part of fieldTable that has every field that is set. Each row takes time to skip.
-func (f Fields) getTable() fieldSpecs[Fields] {
-	if f.RemoteMember == (RemoteMember{}) && f.EscrowTerms == (EscrowTerms{}) {
-		return fieldTable[:len(fieldTable)-escrowRowCount]
-	}
-	return fieldTable
-}
+}.bindLayouts()
 
 // kindSet has the bit 1<<kind for each member.
 type kindSet uint32
@@ -188,12 +178,14 @@ const (
 	labelledKinds   kindSet = paymentKinds | resolutionKinds | 1<<KindVoid | 1<<KindAdjustHold
 )
 
-func (f Fields) appendEncoding(buffer []byte) []byte { return f.getTable().appendEncoding(buffer, f) }
+func (f Fields) appendEncoding(buffer []byte) []byte { return fieldTable.appendEncoding(buffer, &f) }
 
-func (f Fields) validate(kind Kind) error { return f.getTable().validate(f, kind) }
+func (f Fields) validate(kind Kind) error { return fieldTable.validate(&f, kind) }
 
 // HasFields reports whether a tagged field is set.
-func (d *Details) HasFields() bool { return d.getFields() != Fields{} }
+func (d *Details) HasFields() bool {
+	return d.RequestFields != RequestFields{} || d.Resolved.ResolvedFields != ResolvedFields{}
+}
 
 // VisitFields calls visit with the name and the value of each tagged field that is set.
 func (d *Details) VisitFields(visit func(name string, value any)) {
@@ -211,6 +203,5 @@ func (d *Details) selectFields(reader audience) Fields {
 	if !d.HasFields() {
 		return Fields{}
 	}
-	fields := d.getFields()
-	return fields.getTable().selectVisible(fields, reader)
+	return fieldTable.selectVisible(d.getFields(), reader)
 }

@@ -25,7 +25,7 @@ var sampleTable = fieldSpecs[sampleFields]{
 	{tag: 2, name: "flag", kinds: allKinds, audience: audiencePayer, getPointer: func(f *sampleFields) any { return &f.flag }},
 	{tag: 4, name: "text", limit: 3, kinds: allKinds, audience: audiencePayee, getPointer: func(f *sampleFields) any { return &f.text }},
 	{tag: 5, name: "id", kinds: allKinds, audience: audiencePayee, getPointer: func(f *sampleFields) any { return &f.id }},
-}
+}.bindLayouts()
 
 func decodeSample(data []byte, reader audience) (sampleFields, error) {
 	input := codec.NewReader(data)
@@ -116,7 +116,7 @@ func TestTaggedFieldsHaveAStableEncoding(t *testing.T) {
 
 func TestTaggedFieldsRefuseEveryOtherEncoding(t *testing.T) {
 	fields, encoded := sampleFields{300, true, "abc", [2]byte{0, 7}}, []byte{4, 1, 0xac, 2, 2, 4, 3, 'a', 'b', 'c', 5, 0, 7}
-	if actual := sampleTable.appendEncoding(nil, fields); !bytes.Equal(actual, encoded) {
+	if actual := sampleTable.appendEncoding(nil, &fields); !bytes.Equal(actual, encoded) {
 		t.Errorf("encoding is %v, expected %v", actual, encoded)
 	}
 	if actual, err := decodeSample(encoded, audienceAudit); actual != fields || err != nil {
@@ -163,7 +163,7 @@ func TestValidateNamesTheTaggedField(t *testing.T) {
 	for expected, fields := range map[string]sampleFields{
 		"number 301 is above": {number: 301}, "text has 4 bytes": {text: "abcd"}, `text "\xff"`: {text: "\xff"}, `text "\x00"`: {text: "\x00"},
 	} {
-		if err := sampleTable.validate(fields, KindTransfer); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := sampleTable.validate(&fields, KindTransfer); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("validate returned %v, expected %q", err, expected)
 		}
 	}

@@ -32,10 +32,10 @@ func (o *Operation) GetLabels() Labels {
 
 // GetLabels returns the labels of the operation that sent the credit.
 func (c *Credit) GetLabels() Labels {
-	if !c.HasDetails() {
+	if !c.hasFields() {
 		return Labels{}
 	}
-	fields := c.GetDetails().Fields
+	fields := c.fields.decode()
 	return getLabels(&fields.RequestFields, &fields.ResolvedFields)
 }
 
