@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/replica"
 )
 
 // scenario scripts a cluster of two shards, each with a pinned prover. Even accounts are on shard 0,
@@ -25,6 +26,7 @@ func startScenario(t *testing.T, overrides ...func(*parameters)) *scenario {
 	s.parameters = parameters{
 		shardCount: 2, nodeCount: 3, replicaCount: 3, proverCount: 2, workerCount: 4, areProversPinned: true,
 		proofTime: 200 * time.Millisecond, maxLatency: s.maxLatency, ordererTuning: s.ordererTuning,
+		shardTuning: replica.Tuning{SharedAccounts: s.shardTuning.SharedAccounts},
 	}
 	for _, override := range overrides {
 		override(&s.parameters)

@@ -64,6 +64,8 @@ func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)
 	s.hasLocation, s.localRetention = seed%3 == 0, []time.Duration{time.Hour, 0, 3 * time.Second}[seed/3%3]
 	// In every second seed, a new replica gets the state first however short the history is.
 	s.shardTuning.Store.StateFirstBytes = int64(1 - seed%2)
+	// In four seeds of five, a leader shares its accounts with its store, as that of a large shard does.
+	s.shardTuning.SharedAccounts = min(1, uint64(seed%5))
 	for _, override := range overrides {
 		override(&s.parameters)
 	}

@@ -24,7 +24,7 @@ func (s *State) ReadBalances(firstIndex uint64, balances []Balance) {
 			array = s.upperArrays[number]
 		}
 	}
-	records := array.records[min(offset*accountBytes, uint64(len(array.records))):]
+	records := array.getAllRecords()[min(offset*accountBytes, uint64(len(array.records))):]
 	storedCount := min(len(balances), len(records)/accountBytes)
 	clear(balances[storedCount:])
 	var short Account

@@ -49,6 +49,7 @@ func newBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber b
 	for _, array := range state.listArrays() {
 		tip.trees, array.isRecording = append(tip.trees, newArrayTree(array, workerCount)), true
 	}
+	state.maybeShareAccounts()
 	tip.setSummary(state.clone())
 	state.expiries = newExpiryIndex()
 	state.visitOpenHolds(state.expiries.addHold)
@@ -339,10 +340,20 @@ func (b *Builder) executeBody(decoder *block.BodyDecoder, encodedBody []byte) (*
 	if err := b.tip.checkSuccessor(body); err != nil {
 		return nil, err
 	}
+	shared := b.state.accounts.overlay
+	if shared != nil {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
+	}
 	if err := b.state.ApplyBody(body, nil); err != nil {
 		return nil, err
 	}
-	return b.captureBlock(body), nil
+	closed := b.captureBlock(body)
+	if shared != nil {
+		// The store may have committed the block already.
+		shared.removeEqualGroups(closed.changes.arrays[0].indexes)
+	}
+	return closed, nil
 }
 
 // captureBlock makes body, which the state has just executed, the last closed block.

@@ -55,7 +55,7 @@ func (s *State) StartClone() *Cloner {
 func (s *State) newCloner() *Cloner {
 	cloner := &Cloner{source: s}
 	for _, array := range s.listArrays() {
-		clone := &arrayClone{records: partialCopy{size: len(array.records)}}
+		clone := &arrayClone{records: partialCopy{size: len(array.getAllRecords())}}
 		for _, source := range array.long.slabs {
 			clone.slabs = append(clone.slabs, partialCopy{size: len(source.slots)})
 		}

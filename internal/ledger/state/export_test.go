@@ -60,3 +60,9 @@ func (s *State) HasEqualMemory(other *State) bool {
 			slices.EqualFunc(a.long.slabs, b.long.slabs, func(a, b slab) bool { return a.freeSlot == b.freeSlot && bytes.Equal(a.slots, b.slots) })
 	})
 }
+
+// CountOverlayGroups returns the number of groups of accounts that the Builder does not share.
+func (b *Builder) CountOverlayGroups() int { return b.state.accounts.overlay.groups.count }
+
+// CountOverlays returns the number of Builders that share the state's accounts, as of its last block.
+func (s *State) CountOverlays() int { return len(s.accounts.overlays) }

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 // prefetchBatchSize is the number of accounts that are loaded together. Their cache lines and page translations must
@@ -36,12 +37,15 @@ func (p *prefetcher) addRecord(position uint64) {
 // loadRecords loads first the fixed records, and then the long ones.
 func (p *prefetcher) loadRecords() {
 	var buffer [2 * prefetchBatchSize]*byte
-	array, addresses := p.array, buffer[:p.count]
-	for index := range addresses {
-		addresses[index] = &array.records[int(p.positions[index])*array.recordBytes]
+	array, addresses := p.array, buffer[:0]
+	for _, dependent := range array.overlays {
+		dependent.groups.prefetchBuckets(p.positions[:p.count])
 	}
-	sumBytes(addresses)
-	addresses = addresses[:0]
+	if array.overlay != nil {
+		array.overlay.prefetchRecords(p.positions[:p.count])
+	} else {
+		prefetch.Elements(array.records, array.recordBytes, p.positions[:p.count])
+	}
 	for index := 0; index < p.count && array.long.count > 0; index++ {
 		if handle, isLong := array.findLongHandle(array.getRecordAt(int(p.positions[index]))); isLong {
 			slot := array.long.getSlot(handle)

@@ -50,12 +50,28 @@ type recordArray struct {
 	accesses    accessLog
 	// clones are the copies in progress, which learn of every access.
 	clones []*arrayClone
+
+	// overlay is nil except for the accounts of a Builder that shares them with a store. It then replaces records.
+	overlay *overlay
+	// overlays are those whose base is this array.
+	overlays []*overlay
 }
 
 func (a *recordArray) isPartial() bool { return a.positions != nil || a.base != nil }
 
+// getAllRecords is for work on a whole array.
+func (a *recordArray) getAllRecords() []byte {
+	if a.overlay != nil {
+		panic("the state of a Builder with shared accounts has no array of them")
+	}
+	return a.records
+}
+
 // getRecordAt returns the record at a position of records, and records no access.
 func (a *recordArray) getRecordAt(position int) []byte {
+	if a.overlay != nil {
+		return cutRecord(a.overlay.getGroup(uint32(position/merkle.GroupSize)), uint32(position))
+	}
 	return a.records[position*a.recordBytes:][:a.recordBytes]
 }
 
@@ -82,12 +98,20 @@ func (a *recordArray) accessRecord(index uint32) []byte {
 		}
 		return a.getRecordAt(int(position))
 	}
-	if int(index)*a.recordBytes == len(a.records) {
-		a.records = merkle.GrowArray(a.records, len(a.records)+a.recordBytes)
-	}
-	record := a.getRecordAt(int(index))
-	for _, clone := range a.clones {
-		clone.accessedRecords = append(clone.accessedRecords, index)
+	var record []byte
+	if a.overlay != nil {
+		record = a.overlay.accessRecord(index)
+	} else {
+		for _, dependent := range a.overlays {
+			dependent.prepareBaseAccess(index)
+		}
+		for _, clone := range a.clones {
+			clone.accessedRecords = append(clone.accessedRecords, index)
+		}
+		if int(index)*a.recordBytes == len(a.records) {
+			a.records = merkle.GrowArray(a.records, len(a.records)+a.recordBytes)
+		}
+		record = a.records[int(index)*a.recordBytes:][:a.recordBytes]
 	}
 	if a.isRecording {
 		a.accesses.indexes, a.accesses.originals = append(a.accesses.indexes, index), append(a.accesses.originals, record...)
@@ -99,7 +123,12 @@ func (a *recordArray) accessRecord(index uint32) []byte {
 }
 
 // LeafCount implements merkle.LeafSource.
-func (a *recordArray) LeafCount() int { return len(a.records) / a.recordBytes }
+func (a *recordArray) LeafCount() int {
+	if a.overlay != nil {
+		return a.overlay.recordCount
+	}
+	return len(a.records) / a.recordBytes
+}
 
 // ReadLeaves implements merkle.LeafSource.
 func (a *recordArray) ReadLeaves(output []byte, indexes []uint32) {

@@ -83,12 +83,10 @@ func (c *recordChanges) takeFrom(array *recordArray) {
 	c.leafFormat, c.leafCount = array.leafFormat, array.LeafCount()
 	groupBytes := merkle.GroupSize * c.recordBytes
 	c.groups = slices.Grow(c.groups[:0], len(c.indexes)*groupBytes)[:len(c.indexes)*groupBytes]
-	for position, index := range c.indexes {
-		if position%merkle.BatchSize == 0 {
-			next := c.indexes[min(position+merkle.BatchSize, len(c.indexes)):]
-			prefetch.Elements(array.records, c.recordBytes, next[:min(merkle.BatchSize, len(next))])
-		}
-		copy(c.groups[position*groupBytes:][:groupBytes], array.records[int(index/merkle.GroupSize)*groupBytes:])
+	if array.overlay != nil {
+		array.overlay.copyGroups(c.groups, c.indexes)
+	} else {
+		c.copyGroups(array.records)
 	}
 	c.longOffsets, c.longResults = c.longOffsets[:0], c.longResults[:0]
 	for position := 0; position < len(c.indexes) && array.long.count > 0; position++ {
@@ -96,6 +94,17 @@ func (c *recordChanges) takeFrom(array *recordArray) {
 		if long := array.getLongRecord(c.getGroupRecord(position, c.indexes[position])); long != nil {
 			c.longResults = appendSizedRecord(c.longResults, long)
 		}
+	}
+}
+
+func (c *recordChanges) copyGroups(records []byte) {
+	groupBytes := merkle.GroupSize * c.recordBytes
+	for position, index := range c.indexes {
+		if position%merkle.BatchSize == 0 {
+			next := c.indexes[min(position+merkle.BatchSize, len(c.indexes)):]
+			prefetch.Elements(records, c.recordBytes, next[:min(merkle.BatchSize, len(next))])
+		}
+		copy(c.groups[position*groupBytes:][:groupBytes], records[int(index/merkle.GroupSize)*groupBytes:])
 	}
 }
 

@@ -52,6 +52,8 @@ type State struct {
 	visitedAccounts *indexSet
 	// expiries is nil unless a Builder owns the state.
 	expiries *expiryIndex
+	// pendingOverlay is set from Cloner.FinishShared until a Builder has hashed the accounts.
+	pendingOverlay *overlay
 }
 
 // NewState returns a genesis state. It calls getAccount for each index in ascending order, and

@@ -58,11 +58,11 @@ func (w *sectionWriter) endSection(data []byte) {
 // writeFixedRecords clears the handles in what it writes. It returns the size of the array's section of long records.
 func (w *sectionWriter) writeFixedRecords(array *recordArray) (longBytes uint64) {
 	if array.long.count == 0 {
-		w.endSection(array.records)
+		w.endSection(array.getAllRecords())
 		return 0
 	}
 	var buffer []byte
-	for chunk := range slices.Chunk(array.records, encodingChunkBytes/array.recordBytes*array.recordBytes) {
+	for chunk := range slices.Chunk(array.getAllRecords(), encodingChunkBytes/array.recordBytes*array.recordBytes) {
 		buffer = append(buffer[:0], chunk...)
 		for record := range slices.Chunk(buffer, array.recordBytes) {
 			if long := array.getLongRecord(record); long != nil {

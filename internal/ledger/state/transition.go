@@ -33,7 +33,9 @@ const maxAccountsPerWeight = 2
 // operation writes none, unless it is linked. After an error the state is undefined.
 func (s *State) ApplyBody(body *block.Body, visit func(index uint64, before Account)) error {
 	s.visitAccount, s.visitedAccounts = visit, indexSetPool.Get().(*indexSet)
+	s.accounts.lockOverlays()
 	err := s.replayBody(body)
+	s.accounts.unlockOverlays()
 	indexSetPool.Put(s.visitedAccounts)
 	s.visitAccount, s.visitedAccounts = nil, nil
 	if err != nil {

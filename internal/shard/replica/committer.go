@@ -19,9 +19,11 @@ type committer struct {
 	storage  *storage
 	cache    *blockCache
 	repairer *repairer
-	// onCommit is called just before a commit, and may return the decoded body. onCaughtUp follows each new applied state.
-	onCommit   func(entry *block.Entry, body []byte) *block.Body
-	onCaughtUp func()
+	// onCommit is called just before a commit, and may return the decoded body. onCommitted follows it, and onCaughtUp
+	// each new applied state.
+	onCommit    func(entry *block.Entry) *block.Body
+	onCommitted func(entry *block.Entry, body []byte)
+	onCaughtUp  func()
 	progress
 }
 
@@ -85,11 +87,12 @@ func (c *committer) commitNextEntry() {
 	entry := &c.entries[0]
 	encoded := c.cache.findByBody(entry.Header.BodyHash).body
 	c.env.Loop.RecordWork(entry.Header.Weight)
-	if err := c.storage.store.CommitEncoded(entry, c.onCommit(entry, encoded), encoded); err != nil {
+	if err := c.storage.store.CommitEncoded(entry, c.onCommit(entry), encoded); err != nil {
 		c.storage.handleError(c.storage.id, err)
 		return
 	}
 	c.storage.tip, c.entries = *entry, c.entries[1:]
+	c.onCommitted(entry, encoded)
 	c.cache.removeObsolete()
 }
 

@@ -40,6 +40,8 @@ type Tuning struct {
 	ChunkBytes int
 	// StandbyAccounts is the size of a shard from which its first candidate keeps a Merkle tree.
 	StandbyAccounts uint64
+	// SharedAccounts is the size of a shard from which a leader and a standby keep only their differences from the store's accounts.
+	SharedAccounts uint64
 }
 
 // NodeCondition is what a replica needs to know about the node that hosts it.
@@ -103,6 +105,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	options.Tuning.RepairGap = cmp.Or(options.Tuning.RepairGap, defaultRepairGap)
 	options.Tuning.ChunkBytes = cmp.Or(options.Tuning.ChunkBytes, defaultChunkBytes)
 	options.Tuning.StandbyAccounts = cmp.Or(options.Tuning.StandbyAccounts, defaultStandbyAccounts)
+	options.Tuning.SharedAccounts = cmp.Or(options.Tuning.SharedAccounts, defaultSharedAccounts)
 	options.Logger = options.Logger.With("shard", options.Shard)
 	r := &Replica{env: &environment{Options: options, ticks: 1}, gauges: options.Metrics.addShard(options.Shard)}
 	r.storage = &storage{env: r.env, onOpen: r.handleStoreOpen, onClose: r.handleStoreClose}
@@ -116,7 +119,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
 	r.reader = &reader{env: r.env, storage: r.storage, tenure: r.tenure, requests: make(map[requestKey]*readRequest)}
 	r.tenure.incoming = &r.reader.incoming
-	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.tenure.releaseBlock, onCaughtUp: r.handleCaughtUp}
+	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.tenure.releaseBlock, onCommitted: r.tenure.followBlock, onCaughtUp: r.handleCaughtUp}
 	r.candidate = &candidate{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, standby: r.standby, tenure: r.tenure}
 	r.standby.onIdle, r.storage.onSave = r.handleStandbyIdle, r.committer.advance
 	r.tenure.onChange = r.candidate.scheduleStep

@@ -8,6 +8,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
+// defaultSharedAccounts take 32 MiB. Sharing fewer would save too little for its CPU time; see journal/shared-accounts.md.
+const defaultSharedAccounts = 1 << 21
+
 // standby holds the Merkle tree that a leader needs. It copies the final state, hashes it and re-executes later blocks,
 // all off the loop. A new leader starts one if it has none; the shard's first candidate may keep one in advance, so that
 // a failover does not depend on the number of accounts. See journal/warm-successor.md.
@@ -62,10 +65,14 @@ func (s *standby) start(isUrgent bool) {
 		return
 	}
 	current, source, chainID, status := &replay{lastNumber: s.storage.tip.Header.Number}, s.storage.store, s.env.view.ChainID, *s.env.getStatus()
+	cloneState := source.CloneState
+	if status.CountAccounts() >= s.env.Tuning.SharedAccounts {
+		cloneState = source.CloneSharedState
+	}
 	s.current = current
 	s.runJob(func() {
 		defer s.env.TreeBuildCount.Add(-1)
-		final, entry := source.CloneState()
+		final, entry := cloneState()
 		tip := &entry.Header
 		hash, root := tip.Hash(), tip.NewRoot
 		if tip.Number == 0 {

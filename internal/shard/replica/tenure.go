@@ -162,17 +162,23 @@ func (t *tenure) startLeader(replayed *replay) {
 }
 
 // releaseBlock is called just before the store commits entry. It returns the decoded body, if that is at hand.
-func (t *tenure) releaseBlock(entry *block.Entry, body []byte) *block.Body {
+func (t *tenure) releaseBlock(entry *block.Entry) *block.Body {
 	t.standby.commitRate += uint64(entry.Header.Weight)
 	l := t.getLeader()
 	if l == nil {
-		t.standby.queueBlock(queuedBlock{header: new(entry.Header), body: body})
 		return nil
 	}
 	t.current.proposalTimeoutTick = 0
 	committed := l.Commit(entry)
 	t.env.Metrics.recordFinalBlock(committed, t.env.Loop.Now())
 	return committed.Body
+}
+
+// followBlock passes a committed block to the standby. Before the commit, that would compete for the accounts that it shares.
+func (t *tenure) followBlock(entry *block.Entry, body []byte) {
+	if t.getLeader() == nil {
+		t.standby.queueBlock(queuedBlock{header: new(entry.Header), body: body})
+	}
 }
 
 func (t *tenure) tick() {

@@ -81,7 +81,14 @@ func countRecordValues(marker state.ShortWords, firstValue uint64) int {
 }
 
 // CloneState returns a copy of the final state and the entry of its last block. Commits continue while it copies.
-func (s *Store) CloneState() (*state.State, block.Entry) {
+func (s *Store) CloneState() (*state.State, block.Entry) { return s.cloneState((*state.Cloner).Finish) }
+
+// CloneSharedState is CloneState for a state.Builder that shares the store's accounts: see state.Cloner.FinishShared.
+func (s *Store) CloneSharedState() (*state.State, block.Entry) {
+	return s.cloneState((*state.Cloner).FinishShared)
+}
+
+func (s *Store) cloneState(finish func(*state.Cloner) *state.State) (*state.State, block.Entry) {
 	s.mutex.Lock()
 	cloner := s.state.StartClone()
 	s.mutex.Unlock()
@@ -93,7 +100,7 @@ func (s *Store) CloneState() (*state.State, block.Entry) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return cloner.Finish(), s.tip
+	return finish(cloner), s.tip
 }
 
 // GetAccountID returns the ID of the account at accountIndex, if that exists.
