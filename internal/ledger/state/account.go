@@ -137,8 +137,8 @@ func (s *State) decodeStored(update *accountUpdate) (account Account) {
 
 // storeAccount writes the account, and keeps the shard's totals in step with it.
 func (s *State) storeAccount(update *accountUpdate) {
-	if s.visitAccount != nil && s.visitedAccounts.add(uint32(update.index)) {
-		s.visitAccount(update.index, s.decodeStored(update))
+	if s.visitAccount != nil {
+		s.visitAccount(update.index, readShortWords(update.record))
 	}
 	if s.isLinking {
 		s.addAccountUndo(update.index, s.decodeStored(update))

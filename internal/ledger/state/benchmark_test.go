@@ -96,7 +96,7 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int, settings sta
 		measure("seal", func() { sealed = closed.Seal() })
 		measure("verify", func() { requireNoError(b, state.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness)) })
 		measure("apply", func() {
-			requireNoError(b, replica.ApplyBody(sealed.Body, func(uint64, state.Account) {}))
+			requireNoError(b, replica.ApplyBody(sealed.Body, func(uint64, state.ShortWords) {}))
 		})
 		witnessBytes += len(sealed.Witness)
 	}

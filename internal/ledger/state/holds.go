@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 var emptyReferenceDigest = hashReference("")
@@ -91,6 +92,8 @@ func (s *State) fillSlot(opened hold) uint64 {
 	s.holdSlotCount = max(s.holdSlotCount, slot)
 	encoded := s.getHoldRecord(slot)
 	s.freeHoldSlot = s.decodeHold(encoded).nextFreeSlot
+	// Each free slot names the next, so only that one can be prefetched.
+	prefetch.Elements(s.holds.records, holdBytes, []uint32{uint32(s.getNextSlot() - 1)})
 	s.storeHold(encoded, opened)
 	s.indexSlot(slot, opened)
 	if s.expiries != nil {

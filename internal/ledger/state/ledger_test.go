@@ -51,9 +51,10 @@ func checkAllRoles(t ledgertest.Failer, chain *ledgertest.Chain) {
 
 		shardState := replicas[header.Shard]
 		previous, visited := shardState.Clone(), map[uint64]bool{}
-		requireNoError(t, shardState.ApplyBody(ordered.Body, func(index uint64, before state.Account) {
-			if visited[index] || before != previous.GetAccount(index) {
-				t.Fatalf("visit of account %d has %+v (repeated: %t), expected %+v", index, before, visited[index], previous.GetAccount(index))
+		requireNoError(t, shardState.ApplyBody(ordered.Body, func(index uint64, stored state.ShortWords) {
+			before := shardState.GetAccount(index)
+			if !visited[index] && before != previous.GetAccount(index) || !stored.IsMarker() && stored.Decode() != before {
+				t.Fatalf("visit of account %d has %x and %+v (repeated: %t), expected %+v", index, stored, before, visited[index], previous.GetAccount(index))
 			}
 			visited[index] = true
 		}))

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 	"github.com/pollard-pay/pollard/internal/platform/batchhash"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 // From block.Format5 on, an account or a hold that does not fit its array's fixed record has a long record, of variable size.
@@ -159,6 +160,7 @@ func (r *longRecords) addRecord(long []byte) longHandle {
 	} else {
 		handle |= longHandle(target.freeSlot - 1)
 		target.freeSlot = binary.LittleEndian.Uint32(r.getSlot(handle))
+		prefetch.Elements(target.slots, computeSlotBytes(class), []uint32{max(target.freeSlot, 1) - 1})
 	}
 	appendSizedRecord(r.getSlot(handle)[:0], long)
 	r.count++

@@ -100,6 +100,7 @@ func (o *overlay) prepareBaseAccess(index uint32) {
 // removeEqualGroups frees those groups of the records at indexes that base has too.
 func (o *overlay) removeEqualGroups(indexes []uint32) {
 	for batch := range slices.Chunk(indexes, merkle.BatchSize) {
+		o.prefetchRecords(batch)
 		o.groups.prefetchValues(batch)
 		for _, index := range batch {
 			group := index / merkle.GroupSize

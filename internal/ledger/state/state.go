@@ -47,9 +47,8 @@ type State struct {
 	// diversionSlots is the same for diversions. unrecorded has the records that must follow the running input in its block.
 	diversionSlots map[block.Key][]uint64
 	unrecorded     []block.Operation
-	// visitAccount is the argument of the running ApplyBody, and visitedAccounts what it has received.
-	visitAccount    func(index uint64, before Account)
-	visitedAccounts *indexSet
+	// visitAccount is the argument of the running ApplyBody.
+	visitAccount func(index uint64, stored ShortWords)
 	// expiries is nil unless a Builder owns the state.
 	expiries *expiryIndex
 	// pendingOverlay is set from Cloner.FinishShared until a Builder has hashed the accounts.

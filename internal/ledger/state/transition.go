@@ -25,19 +25,15 @@ type outcome struct {
 	resolved block.Resolved
 }
 
-// maxAccountsPerWeight is the number of accounts that a unit of weight writes at most: a payer and a payee.
-const maxAccountsPerWeight = 2
-
-// ApplyBody re-executes a block and checks each recorded outcome. visit, if not nil, is called once
-// for each account that the block writes or creates, with its value before the block; a rejected
-// operation writes none, unless it is linked. After an error the state is undefined.
-func (s *State) ApplyBody(body *block.Body, visit func(index uint64, before Account)) error {
-	s.visitAccount, s.visitedAccounts = visit, indexSetPool.Get().(*indexSet)
+// ApplyBody re-executes a block and checks each recorded outcome. visit, if not nil, is called just before each write
+// of an account, also a new one, with its stored words; GetAccount then still has the value behind a marker. A rejected
+// operation writes no account, unless it is linked. After an error the state is undefined.
+func (s *State) ApplyBody(body *block.Body, visit func(index uint64, stored ShortWords)) error {
+	s.visitAccount = visit
 	s.accounts.lockOverlays()
 	err := s.replayBody(body)
 	s.accounts.unlockOverlays()
-	indexSetPool.Put(s.visitedAccounts)
-	s.visitAccount, s.visitedAccounts = nil, nil
+	s.visitAccount = nil
 	if err != nil {
 		return fmt.Errorf("block %d of shard %d: %w", body.Number, body.Shard, err)
 	}
@@ -55,9 +51,6 @@ func (s *State) replayBody(body *block.Body) error {
 		return fmt.Errorf("weight %d is above the limit of %d", weight, block.MaxWeight)
 	case body.DebtLimit > block.MaxAmount:
 		return fmt.Errorf("debt limit %d is above the limit of %d", body.DebtLimit, uint64(block.MaxAmount))
-	}
-	if s.visitAccount != nil {
-		s.visitedAccounts.reset(maxAccountsPerWeight * weight)
 	}
 	s.timestamp, s.generation = body.Timestamp, body.Epoch.Generation()
 	s.settings, s.lateDebits = Settings{Format: body.Format, DebtLimit: body.DebtLimit}, body.LateDebits

@@ -86,8 +86,15 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	defer s.mutex.Unlock()
 	accountCount := s.state.AccountCount()
 	history = appendAssetCountEntries(history, s.state, header)
-	s.stateErr = applyBody(s.state, header, body, func(accountIndex uint64, before state.Account) {
-		history = appendAccountEntries(history, accountIndex, header, &before, buffers.locators.getLocator(accountIndex))
+	s.stateErr = applyBody(s.state, header, body, func(accountIndex uint64, stored state.ShortWords) {
+		record, isFirst := buffers.locators.recordWrite(accountIndex)
+		switch {
+		case !isFirst:
+		case stored.IsMarker():
+			history = appendAccountEntries(history, accountIndex, header, new(s.state.GetAccount(accountIndex)), record)
+		default:
+			history = append(history, index.Entry{Key: accountIndex, Number: uint64(header.Number), Values: stored, LocalValue: uint64(record)})
+		}
 	})
 	if s.stateErr != nil {
 		return s.stateErr
@@ -126,7 +133,7 @@ func (s *Store) checkSuccessor(entry *block.Entry) error {
 }
 
 // applyBody re-executes an ordered block. The block is proven, so a mismatch means that state is wrong.
-func applyBody(state *state.State, header *block.Header, body *block.Body, visit func(uint64, state.Account)) (err error) {
+func applyBody(state *state.State, header *block.Header, body *block.Body, visit func(uint64, state.ShortWords)) (err error) {
 	if err := state.ApplyBody(body, visit); err != nil {
 		return disk.NewCorruptionError("apply block %d: %w", header.Number, err)
 	}

@@ -175,8 +175,8 @@ func (g *generator) buildHistory(t testing.TB, blockCount, maxTransfers int) *hi
 		next := h.buildBlock(h.random.IntN(maxTransfers + 1))
 		body, err := block.DecodeBody(next.encoded)
 		requireNoError(t, err)
-		requireNoError(t, shardState.ApplyBody(body, func(index uint64, _ state.Account) {
-			h.accountBlocks[index] = append(h.accountBlocks[index], body.Number)
+		requireNoError(t, shardState.ApplyBody(body, func(index uint64, _ state.ShortWords) {
+			h.accountBlocks[index] = slices.Compact(append(h.accountBlocks[index], body.Number))
 		}))
 		h.blocks = append(h.blocks, next)
 		h.recordState(shardState)

@@ -43,14 +43,18 @@ func (l locator) getOffset() int { return int(l >> locatorOffsetShift) }
 type locatorTable struct {
 	slots []locatorSlot
 	shift uint
+	// defaultLocator is that of an account without a payment record.
+	defaultLocator locator
 }
 
 type locatorSlot struct {
 	// key is the account's index, which is below 2^31, plus 1, or 0 in a free slot.
 	key uint32
-	// recordCount counts the account's records. lastPosition is that of the newest, and locator that of the first.
-	recordCount, lastPosition uint16
-	locator                   locator
+	// recordCount counts the account's records, up to maxLocatedRecords. lastPosition is that of the newest, and locator that of the first.
+	lastPosition uint16
+	recordCount  uint8
+	isWritten    bool
+	locator      locator
 }
 
 // findSlot returns the account's slot, or the free one that it would take.
@@ -66,14 +70,15 @@ func (t *locatorTable) findSlot(accountIndex uint64) *locatorSlot {
 // setRecords replaces the content with the locators of body, whose records have recordValues in the ID tree. It appends the
 // entries of each account's further records.
 func (t *locatorTable) setRecords(entries []index.Entry, body *block.Body, recordValues [][2]uint64, shardCount int) []index.Entry {
-	t.slots = t.slots[:0]
+	// A unit of weight names at most two accounts in a payment, and writes at most two, which are nearly always the same.
+	size := bits.Len(uint(4*max(body.Weight(), 1) - 1))
+	t.slots, t.shift = slices.Grow(t.slots[:0], 1<<size)[:1<<size], uint(64-size)
+	clear(t.slots)
 	if body.Format < block.Format5 {
+		t.defaultLocator = wholeBlock
 		return entries
 	}
-	// A unit of weight has at most two accounts, so a third of the slots stays free.
-	size := bits.Len(uint(3 * body.Weight()))
-	t.slots, t.shift = slices.Grow(t.slots, 1<<size)[:1<<size], uint(64-size)
-	clear(t.slots)
+	t.defaultLocator = noPayment
 	start, position := len(entries), 0
 	addAccount := func(account block.AccountID) {
 		if account.Shard(shardCount) != body.Shard {
@@ -92,7 +97,7 @@ func (t *locatorTable) setRecords(entries []index.Entry, body *block.Body, recor
 			slot.locator |= locatorMoreFlag
 			entries = append(entries, index.Entry{Key: firstLocatorKey + accountIndex, Number: uint64(body.Number), LocalValue: uint64(record)})
 		}
-		slot.recordCount, slot.lastPosition = slot.recordCount+1, uint16(position)
+		slot.recordCount, slot.lastPosition = min(slot.recordCount+1, maxLocatedRecords), uint16(position)
 	}
 	for ; position < len(body.Operations); position++ {
 		operation := &body.Operations[position]
@@ -107,19 +112,18 @@ func (t *locatorTable) setRecords(entries []index.Entry, body *block.Body, recor
 			position++
 		}
 	}
-	needed := slices.DeleteFunc(entries[start:], func(entry index.Entry) bool { return t.getLocator(entry.Key-firstLocatorKey) == wholeBlock })
+	needed := slices.DeleteFunc(entries[start:], func(entry index.Entry) bool { return t.findSlot(entry.Key-firstLocatorKey).locator == wholeBlock })
 	return entries[:start+len(needed)]
 }
 
-// getLocator returns that of an account which the block wrote.
-func (t *locatorTable) getLocator(accountIndex uint64) locator {
-	if len(t.slots) == 0 {
-		return wholeBlock
+// recordWrite returns the locator of an account that the block writes, and whether this is its first write.
+func (t *locatorTable) recordWrite(accountIndex uint64) (_ locator, isFirst bool) {
+	slot := t.findSlot(accountIndex)
+	if slot.key == 0 {
+		slot.key, slot.locator = uint32(accountIndex+1), t.defaultLocator
 	}
-	if slot := t.findSlot(accountIndex); slot.key != 0 {
-		return slot.locator
-	}
-	return noPayment
+	isFirst, slot.isWritten = !slot.isWritten, true
+	return slot.locator, isFirst
 }
 
 // appendSegmentEntries appends the entries of the segments that body consumed.

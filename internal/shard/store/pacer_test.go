@@ -89,6 +89,7 @@ func BenchmarkBlocksDuringMerge(b *testing.B) {
 // BenchmarkBlocksDuringSnapshot is BenchmarkBlocksDuringMerge for snapshots of a shard of 15.6 million accounts, a 64th of a billion.
 func BenchmarkBlocksDuringSnapshot(b *testing.B) {
 	r := newReplicaBenchmark(b, 15_625_000, 100)
+	r.storeTransfers(1, 2000) // Genesis has no snapshot.
 	for _, mode := range []string{"none", "snapshots"} {
 		b.Run(mode, func(b *testing.B) {
 			blocks := r.buildBlocks(b.N)
