@@ -83,6 +83,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Diversions: an incoming limit for a credit that cannot fail](diversions.md)
 - [Assets, system accounts and totals](assets.md)
 - [Linked groups across shards](linked-groups.md)
+- [Card holds and sweeps](card-holds-and-sweeps.md)
 - [Codes, external IDs and longer references](transfer-labels.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)
 - [Unique references: state machines, and the last two Unicode cases](references-as-state-machines.md)
