@@ -89,9 +89,9 @@ func TestDashboardShowsWhatAPaymentBecame(t *testing.T) {
 
 	failingMethod.Store("ListEntries")
 	findPayment(page, hold)
-	page.WaitForText("#result", `^Hold of 1,000 for account \d+: ended by a capture, whose amount cannot be read now`)
+	page.WaitForText("#result", `^Hold of 1,000 for account \d+: ended by a capture. What was captured cannot be read now`)
 	failingMethod.Store("")
-	page.WaitForText("#result", `^Hold of 1,000 for account \d+: 10 captured, and 990 released.*Capture\s+`+capture.ID.String())
+	page.WaitForText("#result", `^Hold of 1,000 for account \d+: ended by a capture. 10 captured.*Capture\s+`+capture.ID.String())
 }
 
 func TestDashboardDoesNotShowAnUnknownCountAsZero(t *testing.T) {

@@ -21,7 +21,7 @@
  * }} Transfer
  * @typedef {{
  *   id: string, from: string, status: string, reason: string, message: string, shard: number, epoch: string, number: string,
- *   height: string, holdEnding?: string, transfer?: Transfer, refundedAmount?: string, caller?: string,
+ *   height: string, amount?: string, holdEnding?: string, transfer?: Transfer, refundedAmount?: string, caller?: string,
  * }} Receipt
  * @typedef {{block?: Block, payments: {to: string, amount: string, shard: number, consumedIn?: Block}[]}} Trace
  * @typedef {{

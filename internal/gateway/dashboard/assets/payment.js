@@ -16,11 +16,9 @@ const unreadableText = "cannot be read now";
 const resendAdvice = "The sender can resend it with the same ID, or cancel it. Paying under a new ID could pay twice.";
 
 /** @type {Record<string, string>} */
-const holdEndings = {
-  "": "open. The amount is reserved. No money has moved.",
-  KIND_VOID: "voided. No money moved.",
-  KIND_EXPIRE_HOLD: "expired. No money moved.",
-};
+const holdEndings = { "": "open", KIND_CAPTURE: "ended by a capture", KIND_VOID: "voided", KIND_EXPIRE_HOLD: "expired" };
+/** An open hold's present amount is shown only if it is among this many of its payer's. */
+const maxListedHolds = 1000;
 
 /**
  * What the page has read about one operation.
@@ -28,7 +26,8 @@ const holdEndings = {
  * @property {Receipt} receipt
  * @property {Trace} [trace] The newest one that could be read.
  * @property {boolean} [hasTraceFailed] The last attempt to read the trace failed.
- * @property {{id: string, amount: bigint}} [capture] The capture that ended this hold.
+ * @property {{id: string, amount: string}[]} [captured] The payer's statement entries for this hold, if they could be read.
+ * @property {string} [reserved] What this open hold reserves now, if that is known.
  */
 
 /**
@@ -54,8 +53,9 @@ export async function* followPayment(idText, fromText) {
       throw new InputError(`No account has the number ${key.from}. Enter the number of the account that paid.`);
     }
     epoch = receipt.epoch === "0" ? epoch : receipt.epoch;
-    if (receipt.holdEnding === "KIND_CAPTURE") {
-      findings.capture ??= await findCapture(receipt).catch(() => undefined);
+    if (isPlacedHold(receipt)) {
+      findings.reserved = receipt.holdEnding ? undefined : await findReservedAmount(receipt).catch(() => undefined);
+      findings.captured = await listCaptureEntries(receipt).catch(() => undefined);
     }
     yield createView(findings);
     if (isOrdered(receipt) && !isConsumed(findings.trace)) {
@@ -86,10 +86,10 @@ async function updateRefunds(receipt, readReceipt) {
 }
 
 /**
- * Returns the ID and the amount of the capture that ended a hold, or undefined if the payer's statement does not show it yet.
+ * Returns the payer's debits for a hold, or undefined if its statement does not show the capture that ended it yet.
  * @param {Receipt} hold
  */
-async function findCapture({ id, from, height }) {
+async function listCaptureEntries({ id, from, height, holdEnding }) {
   const debits = [];
   let pageToken = "";
   do {
@@ -97,7 +97,18 @@ async function findCapture({ id, from, height }) {
     debits.push(...page.entries.filter((entry) => entry.from === from && entry.holdId === id && entry.amount.startsWith("-")));
     pageToken = page.nextPageToken;
   } while (pageToken);
-  return debits.length ? { id: debits[0].id, amount: -sumAmounts(debits) } : undefined;
+  return debits.length || holdEnding !== "KIND_CAPTURE" ? debits : undefined;
+}
+
+/** @param {Receipt} hold */
+async function findReservedAmount({ id, from }) {
+  const { holds } = await callMethod("ListHolds", { account: from, limit: maxListedHolds });
+  return holds.find((hold) => hold.id === id)?.amount;
+}
+
+/** @param {Receipt} receipt */
+function isPlacedHold({ status, transfer }) {
+  return status === "STATUS_FINAL" && transfer?.kind === "KIND_HOLD";
 }
 
 /** @param {{amount: string}[]} elements */
@@ -109,12 +120,12 @@ function sumAmounts(elements) {
  * Reports whether everything has been read, and no later operation can change it.
  * @param {Findings} findings
  */
-function isComplete({ receipt, trace, capture }) {
+function isComplete({ receipt, trace, captured }) {
   if (!trace || !isConsumed(trace) || !receipt.transfer) {
     return false;
   }
-  if (receipt.status === "STATUS_FINAL" && receipt.transfer.kind === "KIND_HOLD") {
-    return receipt.holdEnding === "KIND_CAPTURE" ? Boolean(capture) : Boolean(receipt.holdEnding);
+  if (isPlacedHold(receipt)) {
+    return Boolean(receipt.holdEnding && captured);
   }
   return !isRefundable(receipt) || BigInt(receipt.refundedAmount ?? 0) >= sumAmounts(trace.payments);
 }
@@ -125,8 +136,8 @@ function isOrdered({ status }) {
 }
 
 /** @param {Receipt} receipt */
-function isRefundable({ status, transfer }) {
-  return status === "STATUS_FINAL" && refundableKinds.includes(transfer?.kind ?? "");
+function isRefundable({ status, transfer, amount }) {
+  return status === "STATUS_FINAL" && amount !== "0" && refundableKinds.includes(transfer?.kind ?? "");
 }
 
 /** @param {Trace | undefined} trace */
@@ -148,14 +159,15 @@ function createView(findings) {
  * @param {Findings} findings
  * @returns {[Severity, string]}
  */
-function describeOutcome({ receipt, capture }) {
+function describeOutcome(findings) {
+  const { receipt } = findings;
   const reason = receipt.reason.replaceAll("_", " ");
   if (receipt.reason === "in_escrow") {
     return ["warning", "In escrow: the amount is paid with its linked transfers, or returns to the payer. Wait, and do not pay again: this page updates itself."];
   }
   switch (receipt.status) {
     case "STATUS_FINAL":
-      return receipt.transfer ? describeFinalOperation(receipt.transfer, receipt.holdEnding, capture) : ["idle", "Final, but its kind and amount cannot be read now."];
+      return receipt.transfer ? describeFinalOperation(receipt.transfer, findings) : ["idle", "Final, but its kind and amount cannot be read now."];
     case "STATUS_REJECTED":
       return ["error", `Rejected: ${reason}. No money moved, and none ever will under this ID.`];
     case "STATUS_ACCEPTED":
@@ -175,14 +187,16 @@ function describeOutcome({ receipt, capture }) {
 
 /**
  * @param {Transfer} transfer
- * @param {string | undefined} holdEnding
- * @param {Findings["capture"]} capture
+ * @param {Findings} findings
  * @returns {[Severity, string]}
  */
-function describeFinalOperation({ kind, amount, to }, holdEnding, capture) {
+function describeFinalOperation({ kind, amount, to }, { receipt, captured, reserved }) {
   if (kind === "KIND_HOLD") {
-    const ending = holdEnding === "KIND_CAPTURE" ? describeCapture(BigInt(amount), capture) : holdEndings[holdEnding ?? ""];
-    return ["idle", `Hold of ${formatInteger(amount)} for account ${to}: ${ending}`];
+    const state = holdEndings[receipt.holdEnding ?? ""] + (reserved ? `, with ${formatInteger(reserved)} reserved now` : "");
+    return ["idle", `Hold of ${formatInteger(amount)} for account ${to}: ${state}. ${describeCaptures(captured)}`];
+  }
+  if (receipt.amount === "0") {
+    return ["idle", "This transfer of what is available is final. Nothing was available, so no money moved."];
   }
   if (paymentKinds.includes(kind)) {
     return ["ok", `Paid: this ${formatKind(kind)} is final.`];
@@ -190,16 +204,21 @@ function describeFinalOperation({ kind, amount, to }, holdEnding, capture) {
   return ["idle", `This ${formatKind(kind)} operation is final. No money moved.`];
 }
 
-/**
- * @param {bigint} heldAmount
- * @param {Findings["capture"]} capture
- */
-function describeCapture(heldAmount, capture) {
-  if (!capture) {
-    return `ended by a capture, whose amount ${unreadableText}.`;
+/** @param {Findings["captured"]} entries */
+function describeCaptures(entries) {
+  if (!entries) {
+    return `What was captured ${unreadableText}.`;
   }
-  const releasedAmount = heldAmount - capture.amount;
-  return `${formatInteger(capture.amount)} captured${releasedAmount ? `, and ${formatInteger(releasedAmount)} released` : ""}.`;
+  return entries.length ? `${formatInteger(-sumAmounts(entries))} captured.` : "No money moved.";
+}
+
+/**
+ * @param {{id: string}[]} entries
+ * @param {string} from
+ */
+function createCaptureField(entries, from) {
+  const ids = [...new Set(entries.map(({ id }) => id))];
+  return { [ids.length > 1 ? "Captures" : "Capture"]: createElement("span", ids.flatMap((id, index) => [index ? ", " : "", createPaymentLink(id, from)])) };
 }
 
 /** @param {{to: string, amount: string}[]} credits */
@@ -214,18 +233,19 @@ function createSourceField({ kind, paymentId, to, counterparty }) {
 }
 
 /** @param {Findings} findings The trace has the amount and payee that a capture takes from its hold. */
-function createDetails({ receipt, trace, capture }) {
+function createDetails({ receipt, trace, captured }) {
   const { id, from, transfer, refundedAmount, caller } = receipt;
   const needsTrace = receipt.status === "STATUS_FINAL" && transfer?.kind === "KIND_CAPTURE" && !transfer.credits.length;
   const missingText = (needsTrace || (isOrdered(receipt) && !transfer)) && unreadableText;
   const credits = trace?.payments.length ? trace.payments : (transfer?.credits ?? []);
-  const amount = BigInt(transfer?.amount ?? 0) || sumAmounts(credits);
+  const amount = receipt.amount ?? (BigInt(transfer?.amount ?? 0) || sumAmounts(credits));
   const payee = credits.length === 1 ? credits[0].to : (transfer?.to ?? "0");
   const payees = credits.length > 1 ? { Payees: createPayeeList(credits) } : { Payee: payee !== "0" ? createAccountLink(payee) : missingText };
   return createFieldList({
     ID: id,
     Kind: transfer ? formatKind(transfer.kind) : missingText,
     Amount: amount ? formatInteger(amount) : missingText,
+    "At most": receipt.amount && transfer && formatInteger(transfer.amount),
     Payer: createAccountLink(from),
     ...payees,
     Reference: transfer?.reference,
@@ -233,7 +253,7 @@ function createDetails({ receipt, trace, capture }) {
     "External ID": transfer?.externalId,
     Expiry: transfer?.expiresAt && formatTime(transfer.expiresAt),
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
-    Capture: capture && createPaymentLink(capture.id, from),
+    ...(captured?.length ? createCaptureField(captured, from) : {}),
     ...(transfer?.paymentId && createSourceField(transfer)),
     Refunded: isRefundable(receipt) && refundedAmount === undefined ? unreadableText : refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
     "Sent by token": caller,
