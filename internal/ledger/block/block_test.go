@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,6 +79,23 @@ func TestLateDebitsHaveOneEncoding(t *testing.T) {
 	body.Format = Format3
 	if _, err := DecodeBody(body.Encode()); err == nil {
 		t.Error("DecodeBody accepted late debits in format 3")
+	}
+}
+
+func TestDecoderVisitsTheEncodingsOfItsLastBody(t *testing.T) {
+	var decoder BodyDecoder
+	body := newSampleBody()
+	for _, operations := range [][]Operation{body.Operations, slices.Concat(body.Operations, body.Operations), body.Operations} {
+		body.Operations = operations
+		encoded, actual, expected := body.Encode(), map[int]string{}, map[int]string{}
+		if _, err := decoder.Decode(encoded); err != nil {
+			t.Fatal(err)
+		}
+		size := decoder.VisitEncodings(encoded, func(offset int, encoding []byte) { actual[offset] = string(encoding) })
+		expectedSize := body.VisitEncodings(func(offset int, encoding []byte) { expected[offset] = string(encoding) })
+		if size != expectedSize || len(actual) <= len(operations) || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the decoder visited %x in %d bytes, expected %x in %d", actual, size, expected, expectedSize)
+		}
 	}
 }
 

@@ -164,6 +164,8 @@ type BodyDecoder struct {
 	segments   []ConsumedSegment
 	credits    []Credit
 	details    detailsArena
+	// spans locates each operation and then each credit of the last body.
+	spans []encodingSpan
 }
 
 // Decode is DecodeBody with a result that is valid until the next call.
@@ -171,7 +173,13 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
 	body := readBodyPrefix(reader)
 	d.details.reset()
-	d.operations = readOperations(reader, d.operations, &d.details)
+	d.operations = resizeSlice(d.operations, readOperationCount(reader))
+	d.spans = slices.Grow(d.spans[:0], len(d.operations))
+	for index := range d.operations {
+		start := reader.Offset()
+		d.operations[index].decode(reader, &d.details, len(d.operations)-index)
+		d.addSpan(start, reader)
+	}
 	if body.Format < Format5 && slices.ContainsFunc(d.operations, needsFormat5) {
 		reader.Failf("an operation has a tagged field, a long reference or a newer kind in a body of format %s", body.Format)
 	}
@@ -183,7 +191,12 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 		segment.Position = reader.ReadBounded("segment position", len(body.Operations))
 		segment.Height = Height(reader.ReadUvarint())
 		start := len(d.credits)
-		d.credits = appendDecodedCredits(d.credits, reader)
+		for range readCreditCount(reader) {
+			offset := reader.Offset()
+			d.credits = append(d.credits, Credit{})
+			d.credits[len(d.credits)-1].Decode(reader)
+			d.addSpan(offset, reader)
+		}
 		segment.Credits = slices.Clip(d.credits[start:])
 		if len(segment.Credits) == 0 || index > 0 && segment.Position < body.Segments[index-1].Position {
 			reader.Failf("segment %d is empty or its position %d is out of order", index, segment.Position)

@@ -3,7 +3,6 @@ package block
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"unsafe"
 
 	"github.com/pollard-pay/pollard/internal/platform/codec"
@@ -37,8 +36,9 @@ func encodeFields(fields *Fields) encodedFields {
 }
 
 // decode requires that e is not empty.
-func (e encodedFields) decode() Fields {
-	return fieldTable.decode(codec.NewReader(unsafe.Slice(unsafe.StringData(string(e)), len(e))), audienceAudit)
+func (e encodedFields) decode() (fields Fields) {
+	fieldTable.decodeInto(&fields, codec.NewReader(unsafe.Slice(unsafe.StringData(string(e)), len(e))), audienceAudit, aliasText)
+	return fields
 }
 
 // CreditDetails holds the fields that most credits do not need.
@@ -122,7 +122,7 @@ func (c *Credit) Decode(reader *codec.Reader) {
 			visible = audienceAudit
 		}
 		start := reader.Offset()
-		fieldTable.decode(reader, visible)
+		fieldTable.decodeInto(new(Fields), reader, visible, aliasText)
 		if reader.Err() == nil {
 			c.fields = encodedFields(reader.GetBytesSince(start))
 		}
@@ -140,20 +140,19 @@ func AppendCredits(buffer []byte, credits []Credit) []byte {
 
 // ReadCredits is the inverse of AppendCredits. It returns nil for no credits.
 func ReadCredits(reader *codec.Reader) []Credit {
-	return slices.Clip(appendDecodedCredits(nil, reader))
+	count := readCreditCount(reader)
+	if count == 0 {
+		return nil
+	}
+	credits := make([]Credit, count)
+	for index := range credits {
+		credits[index].Decode(reader)
+	}
+	return credits
 }
 
 func readCreditCount(reader *codec.Reader) int {
 	return reader.ReadCount("credit count", MaxSegmentCredits)
-}
-
-func appendDecodedCredits(credits []Credit, reader *codec.Reader) []Credit {
-	start, count := len(credits), readCreditCount(reader)
-	credits = slices.Grow(credits, count)[:start+count]
-	for index := start; index < len(credits); index++ {
-		credits[index].Decode(reader)
-	}
-	return credits
 }
 
 // HashCredits returns the hash of one segment's credits.

@@ -91,8 +91,11 @@ func (o *Operation) GetDebitedAccount() AccountID {
 
 // GetDebitedAccount is that of the operation that sent the credit.
 func (c *Credit) GetDebitedAccount() AccountID {
-	if c.hasFields() && c.fields.decode().Stage == StagePayout {
-		return c.fields.decode().EscrowAccount
+	if !c.hasFields() {
+		return c.From
+	}
+	if fields := c.fields.decode(); fields.Stage == StagePayout {
+		return fields.EscrowAccount
 	}
 	return c.From
 }

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"reflect"
@@ -54,7 +55,7 @@ type fieldSpecs[T any] []fieldSpec[T]
 func (specs fieldSpecs[T]) bindLayouts() fieldSpecs[T] {
 	sample := new(T)
 	for index := range specs {
-		specs[index].layout = newFieldLayout(unsafe.Pointer(sample), specs[index].getValue(sample))
+		specs[index].layout = newFieldLayout(unsafe.Pointer(sample), unsafe.Sizeof(*sample), specs[index].getValue(sample))
 	}
 	return specs
 }
@@ -68,8 +69,7 @@ func (specs fieldSpecs[T]) appendEncoding(buffer []byte, fields *T) []byte {
 	base, countOffset := unsafe.Pointer(fields), len(buffer)
 	for index := range specs {
 		spec := &specs[index]
-		number := spec.layout.getNumber(base)
-		if number == 0 {
+		if !spec.layout.isSet(base) {
 			continue
 		}
 		if len(buffer) == countOffset {
@@ -84,7 +84,7 @@ func (specs fieldSpecs[T]) appendEncoding(buffer []byte, fields *T) []byte {
 		case arrayField:
 			buffer = append(buffer, spec.layout.getBytes(base)...)
 		default:
-			buffer = binary.AppendUvarint(buffer, number)
+			buffer = binary.AppendUvarint(buffer, spec.layout.getNumber(base))
 		}
 	}
 	return buffer
@@ -92,6 +92,21 @@ func (specs fieldSpecs[T]) appendEncoding(buffer []byte, fields *T) []byte {
 
 // decode is the inverse of appendEncoding. It fails on a field that reader may not see.
 func (specs fieldSpecs[T]) decode(input *codec.Reader, reader audience) (fields T) {
+	specs.decodeInto(&fields, input, reader, copyText)
+	return fields
+}
+
+// textMode says whether decoded strings have memory of their own.
+type textMode uint8
+
+const (
+	copyText textMode = iota
+	// aliasText requires that the input does not change while the result is in use.
+	aliasText
+)
+
+// decodeInto is decode for fields, which must be zero.
+func (specs fieldSpecs[T]) decodeInto(fields *T, input *codec.Reader, reader audience, mode textMode) {
 	count := input.ReadUint8()
 	if count == 0 {
 		input.Failf("tagged field count is 0")
@@ -105,19 +120,22 @@ func (specs fieldSpecs[T]) decode(input *codec.Reader, reader audience) (fields 
 			input.Failf("field tag %d is unknown, repeated or out of order", tag)
 			break
 		}
-		specs[0].decodeValue(input, &fields)
+		specs[0].decodeValue(input, fields, mode)
 		specs = specs[1:]
 	}
-	return fields
 }
 
-func (s *fieldSpec[T]) decodeValue(input *codec.Reader, fields *T) {
+func (s *fieldSpec[T]) decodeValue(input *codec.Reader, fields *T, mode textMode) {
 	base := unsafe.Pointer(fields)
 	switch s.layout.fieldType {
 	case boolField:
 		s.layout.setNumber(base, 1)
 	case stringField:
-		*s.layout.getString(base) = string(input.ReadBytes(s.name, int(s.limit)))
+		text := input.ReadBytes(s.name, int(s.limit))
+		if mode == copyText {
+			text = bytes.Clone(text)
+		}
+		*s.layout.getString(base) = unsafe.String(unsafe.SliceData(text), len(text))
 	case arrayField:
 		input.ReadFixed(s.layout.getBytes(base))
 	default:
@@ -127,7 +145,7 @@ func (s *fieldSpec[T]) decodeValue(input *codec.Reader, fields *T) {
 		}
 		s.layout.setNumber(base, number)
 	}
-	if s.layout.getNumber(base) == 0 {
+	if !s.layout.isSet(base) {
 		input.Failf("%s is encoded with the zero value", s.name)
 	}
 }
@@ -137,8 +155,10 @@ func (specs fieldSpecs[T]) validate(fields *T, kind Kind) error {
 	base := unsafe.Pointer(fields)
 	for index := range specs {
 		spec := &specs[index]
+		if !spec.layout.isSet(base) {
+			continue
+		}
 		switch number := spec.layout.getNumber(base); {
-		case number == 0:
 		case spec.kinds&(1<<kind) == 0:
 			return fmt.Errorf("%s does not apply to an operation of kind %s", spec.name, kind)
 		case spec.layout.isInteger() && number > spec.limit:

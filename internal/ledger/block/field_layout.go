@@ -1,10 +1,19 @@
 package block
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math"
+	"math/bits"
 	"reflect"
 	"unsafe"
 )
+
+const wordBytes = 8
+
+// zeroArray is as long as the longest array among tagged fields may be.
+var zeroArray [len(Hash{})]byte
 
 // fieldType is the Go type of a tagged field.
 type fieldType uint8
@@ -24,18 +33,29 @@ const (
 type fieldLayout struct {
 	fieldType    fieldType
 	offset, size uintptr
+	// Unless the field is an array, its number is the word at wordOffset, under mask.
+	wordOffset uintptr
+	mask       uint64
 }
 
-// newFieldLayout describes member, which is a part of the struct at base.
-func newFieldLayout(base unsafe.Pointer, member reflect.Value) fieldLayout {
+// newFieldLayout describes member, which is a part of the struct at base. structSize is at least wordBytes.
+func newFieldLayout(base unsafe.Pointer, structSize uintptr, member reflect.Value) fieldLayout {
 	types := map[reflect.Kind]fieldType{
 		reflect.Uint64: uint64Field, reflect.Uint32: uint32Field, reflect.Uint16: uint16Field, reflect.Uint8: uint8Field,
 		reflect.Bool: boolField, reflect.String: stringField, reflect.Array: arrayField,
 	}
 	layout := fieldLayout{fieldType: types[member.Kind()], offset: member.UnsafeAddr() - uintptr(base), size: member.Type().Size()}
-	if layout.fieldType == 0 || layout.fieldType == arrayField && member.Type().Elem().Kind() != reflect.Uint8 {
-		panic(fmt.Sprintf("a tagged field has type %s, expected an unsigned integer, a bool, a string or a byte array", member.Type()))
+	if layout.fieldType == 0 || layout.fieldType == arrayField && (member.Type().Elem().Kind() != reflect.Uint8 || member.Len() > len(zeroArray)) {
+		panic(fmt.Sprintf("a tagged field has type %s, expected an unsigned integer, a bool, a string or an array of up to %d bytes", member.Type(), len(zeroArray)))
 	}
+	start, size := layout.offset, min(layout.size, wordBytes)
+	if layout.fieldType == stringField {
+		start, size = start+layout.size/2, layout.size/2 // The length follows the pointer.
+	}
+	layout.wordOffset = min(start, structSize-wordBytes)
+	var mask [wordBytes]byte
+	copy(mask[start-layout.wordOffset:], bytes.Repeat([]byte{math.MaxUint8}, int(size)))
+	layout.mask = binary.NativeEndian.Uint64(mask[:])
 	return layout
 }
 
@@ -51,25 +71,21 @@ func (l *fieldLayout) getBytes(base unsafe.Pointer) []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(base, l.offset)), l.size)
 }
 
-// getNumber returns an integer, a bool as 0 or 1, the length of a string, or the bitwise or of an array's bytes. So it is 0
-// exactly if the field is absent.
-func (l *fieldLayout) getNumber(base unsafe.Pointer) uint64 {
-	switch address := unsafe.Add(base, l.offset); l.fieldType {
-	case uint64Field:
-		return *(*uint64)(address)
-	case uint32Field:
-		return uint64(*(*uint32)(address))
-	case uint16Field:
-		return uint64(*(*uint16)(address))
-	case stringField:
-		return uint64(len(*(*string)(address)))
-	default:
-		var union byte
-		for offset := range l.size {
-			union |= *(*byte)(unsafe.Add(address, offset))
-		}
-		return uint64(union)
+func (l *fieldLayout) getMaskedWord(base unsafe.Pointer) uint64 {
+	return binary.NativeEndian.Uint64((*[wordBytes]byte)(unsafe.Add(base, l.wordOffset))[:]) & l.mask
+}
+
+// isSet reports whether the field differs from its zero value.
+func (l *fieldLayout) isSet(base unsafe.Pointer) bool {
+	if l.fieldType == arrayField {
+		return string(l.getBytes(base)) != string(zeroArray[:l.size])
 	}
+	return l.getMaskedWord(base) != 0
+}
+
+// getNumber returns an integer, or the length of a string.
+func (l *fieldLayout) getNumber(base unsafe.Pointer) uint64 {
+	return l.getMaskedWord(base) >> bits.TrailingZeros64(l.mask)
 }
 
 // setNumber requires an integer or a bool.

@@ -175,7 +175,7 @@ func EncodeOperations(operations []Operation) []byte {
 func DecodeOperations(data []byte) ([]Operation, error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion(FormatVersion)
-	operations := readOperations(reader, nil, new(detailsArena))
+	operations := readOperations(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode operations: %w", err)
 	}
@@ -190,8 +190,12 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 	return buffer
 }
 
-func readOperations(reader *codec.Reader, buffer []Operation, arena *detailsArena) []Operation {
-	operations := resizeSlice(buffer, reader.ReadCount("operation count", MaxWeight))
+func readOperationCount(reader *codec.Reader) int {
+	return reader.ReadCount("operation count", MaxWeight)
+}
+
+func readOperations(reader *codec.Reader) []Operation {
+	operations, arena := make([]Operation, readOperationCount(reader)), new(detailsArena)
 	for index := range operations {
 		operations[index].decode(reader, arena, len(operations)-index)
 	}

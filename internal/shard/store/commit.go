@@ -65,15 +65,21 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	}
 	buffers := commitBufferPool.Get()
 	defer commitBufferPool.Put(buffers)
+	var visitEncodings func(visit func(offset int, encoding []byte)) int
 	if body == nil && encoded != nil {
 		body, err = buffers.decoder.Decode(encoded)
+		visitEncodings = func(visit func(int, []byte)) int { return buffers.decoder.VisitEncodings(encoded, visit) }
 	} else if body == nil {
 		body, err = s.decodeBodyAt(&buffers.decoder, saved.start, saved.size)
 	}
 	if err != nil {
 		return err
 	}
-	if size := buffers.setIDEntries(body, s.catalog.seed); size != saved.size || body.Number != header.Number {
+	if visitEncodings == nil {
+		visitEncodings = body.VisitEncodings
+	}
+	size := buffers.setIDEntries(body, visitEncodings, s.catalog.seed)
+	if size != saved.size || body.Number != header.Number {
 		return fmt.Errorf("decoded body has number %d and %d bytes, expected %d and %d", body.Number, size, header.Number, saved.size)
 	}
 

@@ -71,10 +71,11 @@ func getFingerprintTime(fingerprint uint64) block.Timestamp {
 	return block.Timestamp((wrappedMilliseconds | fingerprint>>32<<8) * 1000)
 }
 
-// setIDEntries computes body's entries of the ID tree, and returns the size of its encoding.
-func (b *commitBuffers) setIDEntries(body *block.Body, seed uint64) int {
+// setIDEntries computes body's entries of the ID tree, and returns the size of its encoding. visitEncodings
+// is equivalent to body.VisitEncodings.
+func (b *commitBuffers) setIDEntries(body *block.Body, visitEncodings func(func(offset int, encoding []byte)) int, seed uint64) int {
 	values, entries := b.recordValues[:0], b.entries[idTree][:0]
-	size := body.VisitEncodings(func(offset int, encoding []byte) {
+	size := visitEncodings(func(offset int, encoding []byte) {
 		address := uint64(offset<<offsetShift | len(values))
 		if len(values) >= len(body.Operations) {
 			address |= creditFlag

@@ -80,7 +80,7 @@ func (h *refundHistory) openStore(t *testing.T, legacyCount int) *fixture {
 	requireNoError(t, err)
 	for position, committed := range h.blocks {
 		var buffers commitBuffers
-		buffers.setIDEntries(committed.body, seed)
+		buffers.setIDEntries(committed.body, committed.body.VisitEncodings, seed)
 		entries := buffers.entries[idTree]
 		if position < legacyCount {
 			// The operations' keys and the refunds' targets came before the credits.
