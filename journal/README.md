@@ -101,6 +101,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A server that runs small calls on event loops](call-server.md)
 - [The path of a small call](call-pipeline.md)
 - [Nodes that are short of CPU](overload.md)
+- [Callers that resend under overload](resends-under-overload.md)
 - [One RPC stack on the API port](one-rpc-stack.md)
 - [Single-transfer calls](single-transfer-calls.md)
 - [Single payments share wakeups and messages](forward-batches.md)
@@ -402,7 +403,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [`status` showed no problem for a stalled shard whose leader only a relay reaches](status-hides-a-stalled-relayed-shard.md)
 - [`status` did not name a prover that received no jobs](status-misses-a-prover-without-jobs.md)
 - [`status` reported a shard as stuck that paid through a relay](status-reports-a-relayed-shard-stuck.md)
-- [A step in load is partly refused beside another token](step-in-load-is-refused.md)
+- [A step in load must not be refused](step-in-load-is-refused.md)
 - [An error in one store's listing or write ended the whole node](store-error-ends-the-node.md)
 - [The manual's advice for a stream could split a linked group](stream-resend-splits-linked-group.md)
 - [A node used the old ledger time after a suspend](suspended-node-uses-old-time.md)

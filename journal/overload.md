@@ -137,4 +137,4 @@ With one loop the nodes used 6.1 of their 12 cores, and shedding could not help,
 
 The last row misses the goal. A refused read is resent up to 20 times, so the attempts far exceed what the loops can refuse. The generators were saturated as well, and 20 s late, so the row does not separate the two.
 Their jittered resends each took a write, and now leave together every 5 ms, which changed nothing: 30,000 again.
-With timeouts of 1 s alone, on a busy host, 120,000 offered gave 40,700, and 240,000 gave 10,900 with four leader changes. The generators were 20 to 25 s late there too. The next thing to try is holding a refusal back for longer as the overload lasts, which slows such callers.
+With timeouts of 1 s alone, on a busy host, 120,000 offered gave 40,700, and 240,000 gave 10,900 with four leader changes. The generators were 20 to 25 s late there too. [Cheaper and delayed refusals](resends-under-overload.md) followed.

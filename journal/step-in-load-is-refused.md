@@ -27,4 +27,6 @@ The price is that a flood of small calls keeps three times as much as before.
 
 **The share of the provers raises the cap on blocks only for a heavy backlog.** Otherwise a large pool would permit many nearly empty blocks.
 
+**The old allowance was closer than it looked on paper.** The usual rate grows fast enough that a node with 1.5 times the mean load passed every variant of the step. One with twice the mean, after the loss of a third, was refused.
+
 **Tests.** `TestNationalStepIsAdmittedBesideAnotherToken` and `TestShareOfTheProversAdmitsABacklogWithoutAnOrderedRate`.

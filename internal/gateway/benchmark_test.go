@@ -27,10 +27,15 @@ type benchmarkServer struct {
 	status   int
 }
 
-func (*benchmarkServer) GetQueueDelay() time.Duration            { return 0 }
-func (s *benchmarkServer) Now() time.Time                        { return s.now }
-func (s *benchmarkServer) Post(task func())                      { s.tasks <- task }
-func (*benchmarkServer) IsExcess() bool                          { return false }
+func (*benchmarkServer) GetQueueDelay() time.Duration { return 0 }
+func (s *benchmarkServer) Now() time.Time             { return s.now }
+func (s *benchmarkServer) Post(task func())           { s.tasks <- task }
+func (*benchmarkServer) IsExcess() bool               { return false }
+func (s *benchmarkServer) Shed(refusal *callserver.Refusal) {
+	refusal.Count++
+	s.Respond(refusal.Response)
+}
+
 func (*benchmarkServer) MarkAuthenticated()                      {}
 func (*benchmarkServer) DropBody()                               {}
 func (*benchmarkServer) SetDeadline(time.Time)                   {}

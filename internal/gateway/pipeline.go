@@ -28,6 +28,7 @@ type serverCall interface {
 	DropBody()
 	SetDeadline(time.Time)
 	Respond(callserver.Response)
+	Shed(*callserver.Refusal)
 	ServeHTTP(http.Handler)
 }
 
@@ -46,6 +47,9 @@ type pipeline struct {
 	// openCalls has each call at its openIndex, until its release.
 	openCalls []*unaryCall
 	errors    framing.ErrorCache
+	refusals  map[refusalKey]*callserver.Refusal
+	// hasShed is set if any of the refusals may have a count.
+	hasShed bool
 	// buffer holds the encoding of one response.
 	buffer []byte
 }
@@ -62,7 +66,7 @@ func (g *Gateway) NewHandler(fallback http.Handler) func(*callserver.Loop) calls
 }
 
 func (g *Gateway) newPipeline(loop serverLoop, fallback http.Handler) *pipeline {
-	p := &pipeline{gateway: g, loop: loop, fallback: fallback}
+	p := &pipeline{gateway: g, loop: loop, fallback: fallback, refusals: map[refusalKey]*callserver.Refusal{}}
 	g.pipelines.mutex.Lock()
 	defer g.pipelines.mutex.Unlock()
 	g.pipelines.pipelines = append(g.pipelines.pipelines, p)
@@ -99,7 +103,7 @@ func (p *pipeline) StartCall(call *callserver.Call) {
 }
 
 // FinishBatch implements callserver.Handler. The node batches the submissions and reads of all loops by itself.
-func (*pipeline) FinishBatch() {}
+func (p *pipeline) FinishBatch() { p.countRefusals() }
 
 func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request *framing.Request, contentLength int64) {
 	g := p.gateway
@@ -133,18 +137,6 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 	}
 	c.isAdmitted = true
 	c.ReserveBody(0)
-}
-
-// shedCall refuses a call of an overloaded node, and reports whether it has. That must cost far less than the call, so it
-// holds nothing and is not charged as waste.
-func (p *pipeline) shedCall(call serverCall, caller *auth.Caller, methodPolicy *policy, request *framing.Request) bool {
-	if !p.gateway.admission.ShouldShed(p.loop.Now(), admission.Token{Name: caller.Name}, methodPolicy.class, p.loop.GetQueueDelay()) {
-		return false
-	}
-	var unadmitted admission.Call
-	refusal := p.gateway.recordFailure(methodPolicy, &unadmitted, admission.ErrOverload, 0, request.Replay == rpc.ReplayPossible)
-	call.Respond(p.errors.BuildResponse(request.Protocol, refusal))
-	return true
 }
 
 func (p *pipeline) removeCall(c *unaryCall) {

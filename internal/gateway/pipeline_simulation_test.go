@@ -124,6 +124,7 @@ type simulatedCall struct {
 }
 
 func (*simulatedCall) IsExcess() bool                          { return false }
+func (c *simulatedCall) Shed(refusal *callserver.Refusal)      { c.Respond(refusal.Response) }
 func (*simulatedCall) MarkAuthenticated()                      {}
 func (c *simulatedCall) ReadBody(receiver callserver.Receiver) { c.receiver = receiver }
 

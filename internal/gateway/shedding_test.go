@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
 	"github.com/pollard-pay/pollard/internal/platform/callserver"
@@ -52,6 +54,11 @@ func TestOverloadedNodeRefusesCallsBeforeTheirBodies(t *testing.T) {
 		}
 		if startCall(now); server.status != test.expectedStatus || (server.receiver == nil) != (test.expectedStatus != 0) {
 			t.Errorf("%+v has status %d, and its body is read: %t", test, server.status, server.receiver != nil)
+		}
+		p.FinishBatch()
+		count := testutil.ToFloat64(f.gateway.metrics.errors.WithLabelValues(test.method, "resource_exhausted"))
+		if expected := min(test.expectedStatus, 1); count != float64(expected) {
+			t.Errorf("%+v counts %v errors, expected %d", test, count, expected)
 		}
 	}
 }

@@ -52,11 +52,12 @@ var ErrOverload = connect.NewError(connect.CodeResourceExhausted, "this node is 
 
 // ShouldShed is Policy.ShouldShed. It must precede AdmitInline, and a call that it refuses holds nothing.
 func (c *Controller) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
-	shouldShed := c.policy.ShouldShed(now, token, class, queueDelay)
-	if shouldShed {
-		c.CountLimit(CauseCPU)
-	}
-	return shouldShed
+	return c.policy.ShouldShed(now, token, class, queueDelay)
+}
+
+// CountShedCalls records that count calls have been refused after ShouldShed.
+func (c *Controller) CountShedCalls(count int) {
+	c.limitCounts.WithLabelValues(string(CauseCPU)).Add(float64(count))
 }
 
 // CountLimit records that a limit has applied.

@@ -49,8 +49,12 @@ func (s nationalStep) offerLoad() error {
 					}
 					p.CountReadElements(now, Token{}, size-1)
 				}
-				if elapsed >= 3*stepTime-openTime && !(payer.calls[ClassPayment].tryAdd(fixedBytes) && payer.calls[ClassLookup].tryAdd(2*fixedBytes) &&
-					payer.data[ClassPayment].tryAdd(int64(size)*(ElementBytes+operationBytes)) && payer.data[ClassLookup].tryAdd(2*int64(size)*ElementBytes)) {
+				if elapsed < 3*stepTime-openTime {
+					continue
+				}
+				hasMemory := payer.calls[ClassPayment].tryAdd(fixedBytes) && payer.calls[ClassLookup].tryAdd(2*fixedBytes) &&
+					payer.data[ClassPayment].tryAdd(int64(size)*(ElementBytes+operationBytes)) && payer.data[ClassLookup].tryAdd(2*int64(size)*ElementBytes)
+				if !hasMemory {
 					return fmt.Errorf("a call of %d payments and its reads get no memory at %s", size, elapsed)
 				}
 			}
@@ -66,6 +70,7 @@ func TestNationalStepIsAdmittedBesideAnotherToken(t *testing.T) {
 	for name, step := range map[string]nationalStep{
 		"all nodes":               {2 * time.Second, loseNodesAt(time.Hour), 1.5, spareCoreWait, 0},
 		"at once":                 {time.Millisecond, loseNodesAt(time.Hour), 1.5, spareCoreWait, 0},
+		"at once, a third lost":   {time.Millisecond, loseNodesAt(0), 2, spareCoreWait, 0},
 		"a third lost before":     {2 * time.Second, loseNodesAt(0), 1.5, spareCoreWait, 0},
 		"a third lost during":     {2 * time.Second, loseNodesAt(11 * time.Second), 1.5, spareCoreWait, 0},
 		"a third lost at the top": {2 * time.Second, loseNodesAt(20 * time.Second), 1.5, spareCoreWait, 0},

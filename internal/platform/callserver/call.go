@@ -43,6 +43,14 @@ type Response struct {
 	Trailer []Field
 }
 
+// getContentLength returns -1 if the response has no such header.
+func (r *Response) getContentLength() int64 {
+	if len(r.Trailer) > 0 {
+		return -1
+	}
+	return int64(len(r.Body))
+}
+
 // Receiver takes the body of a call. Its methods run on the call's loop, never inside a method of Call, and must not block.
 type Receiver interface {
 	// ReserveBody precedes the buffering of byteCount more bytes. The receiver limits the body by answering the call.
@@ -57,7 +65,7 @@ type Receiver interface {
 	ReleaseCall(cause error)
 }
 
-// Call is one request and its response. Its owner must answer it exactly once, with Respond or ServeHTTP, and must not
+// Call is one request and its response. Its owner must answer it exactly once, with Respond, Shed or ServeHTTP, and must not
 // use it afterwards. The exported fields are read-only. Their strings may be kept.
 type Call struct {
 	// Path includes the query.
@@ -83,6 +91,8 @@ type Call struct {
 	isDetached, isOwnerDone bool
 	// failure is why the call was canceled, or nil.
 	failure error
+	// refusal is set if the call is about to become a shedStream.
+	refusal *Refusal
 
 	body            []byte
 	receivedBytes   int64
@@ -205,11 +215,8 @@ func (c *Call) Respond(response Response) {
 		panic("callserver: a call was answered twice")
 	}
 	o := &c.output
-	o.status, o.contentLength, o.isLast = response.Status, int64(len(response.Body)), true
+	o.status, o.contentLength, o.isLast = response.Status, response.getContentLength(), true
 	o.header, o.trailer = append(o.header, response.Header...), append(o.trailer, response.Trailer...)
-	if len(o.trailer) > 0 {
-		o.contentLength = -1
-	}
 	o.storage = append(o.storage, response.Body...)
 	o.data = o.storage
 	c.connection.loop.postAnswer(c)

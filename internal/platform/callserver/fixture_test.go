@@ -115,6 +115,7 @@ func (c testClient) post(path string, body io.Reader) (testResponse, error) {
 // testOwner answers by the path, and counts the callbacks of its receivers.
 //
 //	/refuse   answers 429 before the body
+//	/shed     sheds the call, unless its authorization is "light"
 //	/handler  passes the call to handler
 //	/handover does so during the body's second part, or after the body
 //	/hold     sends the receiver to held after the body
@@ -151,6 +152,10 @@ func (o *testOwner) StartCall(call *Call) {
 	o.startCount.Add(1)
 	if call.GetHeader("authorization") != "" {
 		call.MarkAuthenticated()
+	}
+	if call.Path == "/shed" && call.GetHeader("authorization") != "light" {
+		call.Shed(&Refusal{Response: testRefusal, KeyHeaders: [3]string{"authorization"}})
+		return
 	}
 	switch call.Path {
 	case "/refuse":

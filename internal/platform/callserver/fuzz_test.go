@@ -19,7 +19,7 @@ func (c *rawConnection) writeRandomFrame(random *rand.Rand, lastStreamID *uint32
 	case 0, 1, 2:
 		*lastStreamID += 2
 		fields := [][]string{nil, nil, {"content-length", "100"}, {"expect", "100-continue"}}[random.IntN(4)]
-		_ = c.writeHeaders(*lastStreamID, []string{"/echo", "/trailer", "/refuse", "/handler", "/handover"}[random.IntN(5)], random.IntN(4) == 0, fields...)
+		_ = c.writeHeaders(*lastStreamID, []string{"/echo", "/trailer", "/refuse", "/handler", "/handover", "/shed", "/shed"}[random.IntN(7)], random.IntN(4) == 0, fields...)
 	case 3, 4, 5, 6:
 		_ = c.framer.WriteDataPadded(streamID, random.IntN(3) == 0, largeBody[:[]int{0, 50, 100, 9000}[random.IntN(4)]], make([]byte, random.IntN(3)))
 	case 7:
@@ -49,7 +49,7 @@ func generateHTTP2Input(random *rand.Rand) []byte {
 func generateHTTP1Input(random *rand.Rand) (input []byte) {
 	for range 10 {
 		input = fmt.Appendf(input, "%s %s HTTP/1.1\r\n%s",
-			[]string{http.MethodPost, http.MethodHead}[random.IntN(2)], []string{"/echo", "/trailer", "/refuse", "/handler", "/handover"}[random.IntN(5)],
+			[]string{http.MethodPost, http.MethodHead}[random.IntN(2)], []string{"/echo", "/trailer", "/refuse", "/handler", "/handover", "/shed", "/shed"}[random.IntN(7)],
 			[]string{
 				"\r\n", "Content-Length: 4\r\n\r\nbody", "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nb",
 				"Transfer-Encoding: chunked\r\n\r\n2\r\nbo\r\n2\r\ndy\r\n0\r\n\r\n",

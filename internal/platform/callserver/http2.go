@@ -63,6 +63,11 @@ type http2Protocol struct {
 	lastStreamID, lastServedID uint32
 	// waiting has the calls, as *Call, whose output waits for sendWindow or for the backlog.
 	waiting list.List
+	// shedStreams are in the order of their IDs. openShedCount of them are not reset. isShedding says whether the connection is
+	// in the loop's list shedding.
+	shedStreams   []shedStream
+	openShedCount int
+	isShedding    bool
 
 	sendWindow, initialSendWindow int64
 	// receiveWindow + unreturnedBytes + the bodies that handlers have not read == connectionWindowBytes.
@@ -100,6 +105,7 @@ func (p *http2Protocol) consumeInput(input []byte) (count int) {
 		}
 		p.state, count = http2Settings, len(http2.ClientPreface)
 	}
+	p.connection.loop.shedCache.reset()
 	for p.decodedBytes = 0; p.connection.state == stateOpen && len(input)-count >= frameHeaderBytes; {
 		rest := input[count:]
 		size := frameHeaderBytes + (int(rest[0])<<16 | int(rest[1])<<8 | int(rest[2]))
@@ -171,9 +177,8 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 	case *http2.RSTStreamFrame:
 		if p.isIdle(frame.StreamID) {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
-		} else if call := p.streams[frame.StreamID]; call != nil {
-			p.removeStream(call, ErrCanceled)
 		}
+		p.cancelStream(frame.StreamID, ErrCanceled)
 	case *http2.PriorityFrame:
 		if frame.StreamDep == frame.StreamID {
 			return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeProtocol}
@@ -188,13 +193,17 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 
 func (p *http2Protocol) handleData(frame *http2.DataFrame) error {
 	// size includes padding.
-	call, data, size := p.streams[frame.StreamID], frame.Data(), int(frame.Length)
+	data, size := frame.Data(), int(frame.Length)
 	if p.isIdle(frame.StreamID) {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	} else if size > p.receiveWindow {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
 	p.receiveWindow -= size
+	if p.discardShedData(frame) {
+		return nil
+	}
+	call := p.streams[frame.StreamID]
 	if code := checkData(call, frame); code != http2.ErrCodeNo {
 		p.returnConnectionWindow(size)
 		return http2.StreamError{StreamID: frame.StreamID, Code: code}
@@ -335,7 +344,14 @@ func (p *http2Protocol) abortCall(call *Call, cause error) {
 
 func (p *http2Protocol) resetStream(streamID uint32, code http2.ErrCode, cause error) {
 	_ = p.framer.WriteRSTStream(streamID, code)
-	if call := p.streams[streamID]; call != nil {
+	p.cancelStream(streamID, cause)
+}
+
+func (p *http2Protocol) cancelStream(streamID uint32, cause error) {
+	if stream := p.findShedStream(streamID); stream != nil {
+		stream.refusal = nil
+		p.openShedCount--
+	} else if call := p.streams[streamID]; call != nil {
 		p.removeStream(call, cause)
 	}
 }
@@ -344,7 +360,14 @@ func (p *http2Protocol) removeStream(call *Call, cause error) {
 	delete(p.streams, call.stream.id)
 	p.dequeueCall(call)
 	call.detach(cause)
-	if len(p.streams) > 0 {
+	p.checkIdle()
+}
+
+func (p *http2Protocol) hasStreams() bool { return len(p.streams)+len(p.shedStreams) > 0 }
+
+// checkIdle follows the end of a stream.
+func (p *http2Protocol) checkIdle() {
+	if p.hasStreams() {
 		return
 	}
 	p.idleTime = p.connection.loop.now
@@ -358,6 +381,7 @@ func (p *http2Protocol) detachCalls(cause error) {
 		p.block.call.recycle()
 		p.block = headerBlock{}
 	}
+	p.dropRefusals()
 	for _, call := range p.streams {
 		p.removeStream(call, cause)
 	}
@@ -385,7 +409,7 @@ func (p *http2Protocol) drain() {
 func (p *http2Protocol) sendFinalGoAway() {
 	p.state = http2Draining
 	_ = p.framer.WriteGoAway(p.lastServedID, http2.ErrCodeNo, nil)
-	if len(p.streams) == 0 {
+	if !p.hasStreams() {
 		p.connection.closeAfterOutput()
 	}
 }
@@ -407,7 +431,7 @@ func (p *http2Protocol) checkTimeouts() {
 		c.close()
 	case p.state == http2Announced && c.hasExpired(p.goAwayTime, options.HeaderTimeout/goAwayDivisor):
 		p.sendFinalGoAway()
-	case len(p.streams) == 0 && c.hasExpired(p.idleTime, options.IdleTimeout):
+	case !p.hasStreams() && c.hasExpired(p.idleTime, options.IdleTimeout):
 		p.drain()
 	case p.pingTime.IsZero() && c.hasExpired(p.readTime, options.PingTimeout):
 		p.pingTime = c.loop.now

@@ -15,7 +15,7 @@ const (
 	// maxHeaderBlockBytes limits the frames of a header block, with their frame headers. Up to here, a
 	// request above maxHeaderBytes fails alone.
 	maxHeaderBlockBytes = 2 * maxHeaderBytes
-	// maxOpenHeaderBytes limits the headers of all calls on a connection: 2 KiB for each of 16,384.
+	// maxOpenHeaderBytes limits the headers of all calls on a connection: 512 bytes for each of 65,536.
 	maxOpenHeaderBytes = 32 << 20
 	// maxAuthorityBytes is far above a DNS name with a port. A call's owner cannot see that field, and so does not count its memory.
 	maxAuthorityBytes = 1 << 10
@@ -45,11 +45,15 @@ func (p *http2Protocol) handleHeaders(frame *http2.HeadersFrame) error {
 	if frame.StreamID%2 == 0 {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
+	if p.shedRepeatedBlock(frame) {
+		return nil
+	}
 	p.block = headerBlock{
 		call: newCall(p.connection, 2), streamID: frame.StreamID, startTime: p.connection.loop.now,
 		endsStream: frame.StreamEnded(), isMalformed: frame.HasPriority() && frame.Priority.StreamDep == frame.StreamID,
 	}
 	p.decoder.SetEmitEnabled(true)
+	p.connection.loop.shedCache.startBlock(frame.HeaderBlockFragment(), frame.HeadersEnded())
 	return p.decodeFragment(frame.HeaderBlockFragment(), frame.HeadersEnded())
 }
 
@@ -173,18 +177,34 @@ func (p *http2Protocol) startStream(block *headerBlock) error {
 		return http2.StreamError{StreamID: block.streamID, Code: code}
 	}
 	call.stream = http2Stream{id: block.streamID, headerBytes: block.fieldBytes, sendWindow: p.initialSendWindow}
-	p.streams[block.streamID], p.lastServedID = call, block.streamID
+	p.lastServedID = block.streamID
 	if block.endsStream {
 		call.ContentLength = 0
 	}
 	if block.fieldBytes > maxHeaderBytes {
 		call.refuse(http.StatusRequestHeaderFieldsTooLarge, headersTooLarge)
 	} else {
-		call.start()
+		p.dispatchCall(call)
 	}
+	if call.refusal != nil {
+		p.connection.loop.shedCache.addBlock(call.refusal)
+		p.queueRefusal(shedStream{refusal: call.refusal, id: block.streamID, hasRequestEnded: block.endsStream})
+		call.recycle()
+		return nil
+	}
+	p.streams[block.streamID] = call
 	p.countCall(call)
 	if block.endsStream {
 		return p.endRequest(call)
 	}
 	return nil
+}
+
+// dispatchCall passes call to the handler, unless that has just shed a similar one.
+func (p *http2Protocol) dispatchCall(call *Call) {
+	if refusal := p.connection.loop.shedCache.findRefusal(call); refusal != nil && p.canQueueRefusal(refusal) {
+		call.refusal = refusal
+	} else {
+		call.start()
+	}
 }

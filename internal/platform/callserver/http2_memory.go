@@ -44,7 +44,7 @@ func (p *http2Protocol) getHeaderMemory() int { return 2*p.maxBlockBytes + p.blo
 
 // hasRoomForCall applies the limits to a new stream.
 func (p *http2Protocol) hasRoomForCall() bool {
-	return p.callCount < p.connection.loop.options.MaxStreams && p.headerBytes <= maxOpenHeaderBytes &&
+	return p.callCount+p.openShedCount < p.connection.loop.options.MaxStreams && p.headerBytes <= maxOpenHeaderBytes &&
 		(!p.isExhausted(heldAnonymous) || p.connection.slot.IsAuthenticated())
 }
 

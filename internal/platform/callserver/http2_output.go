@@ -8,7 +8,7 @@ import (
 
 func (p *http2Protocol) requestBody(call *Call) {
 	if call.expectsContinue() {
-		p.writeHeaderBlock(call, p.connection.loop.fieldEncoder.appendStatus(p.startHeaderBlock(), http.StatusContinue), false)
+		p.writeHeaderBlock(call.stream.id, p.connection.loop.fieldEncoder.appendStatus(p.startHeaderBlock(), http.StatusContinue), false)
 	}
 }
 
@@ -38,7 +38,7 @@ func (p *http2Protocol) sendOutput(call *Call) {
 	case !p.writeData(call):
 		return
 	case len(o.trailer) > 0:
-		p.writeHeaderBlock(call, p.connection.loop.fieldEncoder.appendFields(p.startHeaderBlock(), o.trailer), true)
+		p.writeHeaderBlock(call.stream.id, p.connection.loop.fieldEncoder.appendFields(p.startHeaderBlock(), o.trailer), true)
 	case !isEndedByData:
 		_ = p.framer.WriteData(call.stream.id, true, nil)
 	}
@@ -116,13 +116,18 @@ func (p *http2Protocol) resumeOutput() {
 }
 
 func (p *http2Protocol) writeResponseHeader(call *Call, endsStream bool) {
-	o, l := &call.output, p.connection.loop
+	o := &call.output
 	call.phase = phaseBody
-	block := l.fieldEncoder.appendFields(l.fieldEncoder.appendStatus(p.startHeaderBlock(), o.status), o.header)
-	if o.contentLength >= 0 {
-		block = appendContentLength(block, o.contentLength)
+	p.writeHeaderBlock(call.stream.id, p.connection.loop.appendResponseHeader(p.startHeaderBlock(), o.status, o.header, o.contentLength), endsStream)
+}
+
+// appendResponseHeader omits a negative contentLength.
+func (l *Loop) appendResponseHeader(block []byte, status int, header []Field, contentLength int64) []byte {
+	block = l.fieldEncoder.appendFields(l.fieldEncoder.appendStatus(block, status), header)
+	if contentLength >= 0 {
+		block = appendContentLength(block, contentLength)
 	}
-	p.writeHeaderBlock(call, l.fieldEncoder.appendField(block, "date", l.date.format(l.now)), endsStream)
+	return l.fieldEncoder.appendField(block, "date", l.date.format(l.now))
 }
 
 // startHeaderBlock returns the buffer for writeHeaderBlock.
@@ -135,11 +140,11 @@ func (p *http2Protocol) startHeaderBlock() []byte {
 	return block
 }
 
-func (p *http2Protocol) writeHeaderBlock(call *Call, block []byte, endsStream bool) {
+func (p *http2Protocol) writeHeaderBlock(streamID uint32, block []byte, endsStream bool) {
 	size := min(len(block), maxFrameBytes)
-	_ = p.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: call.stream.id, BlockFragment: block[:size], EndStream: endsStream, EndHeaders: size == len(block)})
+	_ = p.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block[:size], EndStream: endsStream, EndHeaders: size == len(block)})
 	for block = block[size:]; len(block) > 0; block = block[size:] {
 		size = min(len(block), maxFrameBytes)
-		_ = p.framer.WriteContinuation(call.stream.id, size == len(block), block[:size])
+		_ = p.framer.WriteContinuation(streamID, size == len(block), block[:size])
 	}
 }

@@ -22,7 +22,7 @@ var processStartTime = time.Now()
 
 // Handler decides about the calls of one loop. Its methods run on that loop, and must not block.
 type Handler interface {
-	// StartCall gets a call whose headers are complete. It must call one of Respond, ReadBody and ServeHTTP.
+	// StartCall gets a call whose headers are complete. It must call one of Respond, Shed, ReadBody and ServeHTTP.
 	StartCall(*Call)
 	// FinishBatch follows each batch of ready sockets and posted tasks, and precedes the batch's writes.
 	FinishBatch()
@@ -55,6 +55,11 @@ type Loop struct {
 	now, nextSweepTime                time.Time
 	pacer                             pacer
 	batchBytes                        int
+	// shedding are the connections with a shedStream, and shedStreamCount is the number of those.
+	shedding        []*connection
+	shedStreamCount int
+	refusalSchedule refusalSchedule
+	shedCache       shedCache
 	// hasUnreadInput is set if the last poll has left input in the kernel.
 	hasUnreadInput bool
 	date           cachedDate
@@ -159,6 +164,9 @@ func (l *Loop) waitForEvents() []event {
 	if !isIdle {
 		return l.poller.poll()
 	}
+	if len(l.shedding) > 0 {
+		return l.poller.wait(l.now.Add(refusalInterval))
+	}
 	return l.poller.wait(l.deadlines.limitTime(l.nextSweepTime))
 }
 
@@ -197,6 +205,10 @@ func (l *Loop) finishBatch() {
 	l.runCallback(nil, l.handler.FinishBatch)
 	l.processAnswers()
 	l.visitConnections(&l.dirty, (*connection).flush)
+	if len(l.shedding) > 0 {
+		l.visitConnections(&l.shedding, (*connection).sendRefusals)
+		l.visitConnections(&l.dirty, (*connection).flush)
+	}
 	l.processReleases()
 }
 

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"math/bits"
 	"net"
 	"net/http"
 	"runtime"
@@ -34,8 +33,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// Connections limits the connections of all listeners together.
 	Connections connlimit.Options
-	// LoopCount is by default 1, and one more for each doubling of the processors above 2, up to maxLoopCount. Fewer loops have
-	// larger batches, but saturate beside idle cores.
+	// LoopCount is by default three quarters of the processors, from 1 to maxLoopCount. Fewer loops have larger batches, but
+	// saturate beside idle cores. With more, the process's other goroutines could wait behind all of them.
 	LoopCount int
 
 	// MaxStreams limits the calls of one HTTP/2 connection. A call that was reset counts until it is answered.
@@ -62,9 +61,9 @@ func (o *Options) setDefaults() {
 	if o.Connections.GetLimit == nil {
 		o.Connections.GetLimit = func() int { return math.MaxInt32 }
 	}
-	o.LoopCount = cmp.Or(o.LoopCount, min(max(bits.Len(uint(runtime.GOMAXPROCS(0)/2)), 1), maxLoopCount))
-	// One connection can carry single payments at a high rate, although each stays open until it is final.
-	o.MaxStreams = cmp.Or(o.MaxStreams, 16384)
+	o.LoopCount = cmp.Or(o.LoopCount, min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxLoopCount))
+	// One connection can carry single payments at a high rate, although each stays open until it is final, and delayed refusals.
+	o.MaxStreams = cmp.Or(o.MaxStreams, 65536)
 	o.StreamWindowBytes = max(o.StreamWindowBytes, 64<<10)
 	o.HeaderTimeout = cmp.Or(o.HeaderTimeout, 10*time.Second)
 	o.BodyTimeout = cmp.Or(o.BodyTimeout, time.Minute)

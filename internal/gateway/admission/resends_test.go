@@ -8,10 +8,13 @@ import (
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
-// checkTimelyPayments offers one core twice the single calls that it can serve, at the measured costs of a call and of a refusal.
+// checkTimelyPayments offers one core overloadFactor times the single calls that it can serve, at the measured costs of a call and of a refusal.
 // A refused call is resent up to resendCount times. It fails unless the guaranteed payments of the last second waited for under a second.
-func checkTimelyPayments(resendCount int) error {
-	const callCost, refusalCost, duration = 13 * time.Microsecond, 5 * time.Microsecond, 6 * time.Second
+func checkTimelyPayments(overloadFactor, resendCount int) error {
+	const callCost, refusalCost, duration = 13 * time.Microsecond, time.Microsecond, 6 * time.Second
+	// The server spaces its refusals like this: see callserver.Call.Shed.
+	const refusalInterval, maxRefusalDelay = 8 * time.Microsecond, time.Second
+	var refusalTime time.Duration
 	type attempt struct {
 		class       Class
 		sendTime    time.Duration
@@ -22,7 +25,7 @@ func checkTimelyPayments(resendCount int) error {
 	var busyUntil time.Duration
 	timelyCount := 0
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
-		for range 50 {
+		for range 25 * overloadFactor {
 			socket = append(socket, attempt{ClassPayment, elapsed, 0}, attempt{ClassLookup, elapsed, 0}, attempt{ClassLookup, elapsed, 0})
 		}
 		for ; len(resends) > 0 && resends[0].sendTime <= elapsed; resends = resends[1:] {
@@ -32,8 +35,9 @@ func checkTimelyPayments(resendCount int) error {
 			next, now := socket[0], testStart.Add(elapsed)
 			if p.ShouldShed(now, Token{}, next.class, elapsed-next.sendTime) {
 				busyUntil += refusalCost
+				refusalTime = min(max(refusalTime, elapsed)+refusalInterval, elapsed+maxRefusalDelay)
 				if next.resendCount < resendCount {
-					resends = append(resends, attempt{next.class, elapsed + retryAfterOverload, next.resendCount + 1})
+					resends = append(resends, attempt{next.class, refusalTime + retryAfterOverload, next.resendCount + 1})
 				}
 				continue
 			}
@@ -52,9 +56,17 @@ func checkTimelyPayments(resendCount int) error {
 	return nil
 }
 
-func TestKnownBugResendsKeepAnOverloadedNodeSaturated(t *testing.T) {
-	if err := checkTimelyPayments(0); err != nil {
+func TestPaymentsStayTimelyBesideResendsOfEveryRefusal(t *testing.T) {
+	for _, resendCount := range []int{0, 20} {
+		if err := checkTimelyPayments(2, resendCount); err != nil {
+			t.Errorf("with %d resends: %v", resendCount, err)
+		}
+	}
+}
+
+func TestKnownBugResendsCanOutpaceTheRefusals(t *testing.T) {
+	if err := checkTimelyPayments(8, 0); err != nil {
 		t.Fatalf("without resends: %v", err)
 	}
-	knownbug.ExpectFailure(t, "waited for under a second", checkTimelyPayments(20))
+	knownbug.ExpectFailure(t, "waited for under a second", checkTimelyPayments(8, 20))
 }

@@ -1,0 +1,195 @@
+package callserver
+
+import (
+	"sort"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// An overloaded loop must refuse calls faster than its peers resend them, or every call waits in the socket until it has timed
+// out. So a shed HTTP/2 call is only an element of a queue, the handler decides once for all similar calls of one read, and
+// refusals beyond maxRefusalRate wait, which slows the peers that resend. See journal/resends-under-overload.md.
+const (
+	// maxRefusalRate is per loop and second. refusalBurst is the time for which that rate may have been saved up.
+	maxRefusalRate                = 125_000
+	refusalBurst, maxRefusalDelay = 250 * time.Millisecond, time.Second
+	// refusalInterval is the precision of those delays.
+	refusalInterval = 2 * time.Millisecond
+	// maxShedStreams limits the queues of a loop to about maxHeldBytes.
+	maxShedStreams = 1 << 20
+)
+
+// Refusal is the answer of Call.Shed. It belongs to one loop.
+type Refusal struct {
+	// Response must not change. Its body and its fields must each fit one frame.
+	Response Response
+	// KeyHeaders are those on which the decision to shed a call depends, apart from its method and path.
+	KeyHeaders [3]string
+	// Count grows with each call that gets the refusal. The handler may reset it.
+	Count int
+
+	// header and trailer are the encoded blocks, with date.
+	header, trailer []byte
+	date            string
+}
+
+// shedStream is an open stream without a Call.
+type shedStream struct {
+	// refusal is nil once the stream is reset.
+	refusal *Refusal
+	// dueTime counts from processStartTime.
+	dueTime         time.Duration
+	id              uint32
+	hasRequestEnded bool
+}
+
+// refusalSchedule spaces the refusals of a loop.
+type refusalSchedule struct{ lastDueTime time.Duration }
+
+// addRefusal returns the dueTime of a refusal, which is not before that of the previous one.
+func (s *refusalSchedule) addRefusal(now time.Duration) time.Duration {
+	s.lastDueTime = min(max(s.lastDueTime, now-refusalBurst)+time.Second/maxRefusalRate, now+maxRefusalDelay)
+	return s.lastDueTime
+}
+
+// Shed answers the call with refusal, up to a second later if the loop refuses very many. The calls that have arrived with it
+// on its connection, and have the same method, path and KeyHeaders, may get the same answer without StartCall. Only StartCall may call it.
+func (c *Call) Shed(refusal *Refusal) {
+	p, isHTTP2 := c.connection.protocol.(*http2Protocol)
+	if !isHTTP2 || !p.canQueueRefusal(refusal) {
+		refusal.Count++
+		c.Respond(refusal.Response)
+		return
+	}
+	c.refusal = refusal
+	c.connection.loop.shedCache.addCall(c)
+}
+
+func (p *http2Protocol) canQueueRefusal(refusal *Refusal) bool {
+	return p.connection.loop.shedStreamCount < maxShedStreams && int64(len(refusal.Response.Body)) <= p.initialSendWindow
+}
+
+// shedRepeatedBlock reports whether frame repeats the header block of a shed call, and is shed without being decoded.
+func (p *http2Protocol) shedRepeatedBlock(frame *http2.HeadersFrame) bool {
+	refusal := p.connection.loop.shedCache.blocks[string(frame.HeaderBlockFragment())]
+	if refusal == nil || frame.Flags != http2.FlagHeadersEndHeaders || frame.StreamID <= p.lastStreamID || p.state != http2Serving ||
+		!p.hasRoomForCall() || !p.canQueueRefusal(refusal) {
+		return false
+	}
+	p.lastStreamID, p.lastServedID = frame.StreamID, frame.StreamID
+	p.queueRefusal(shedStream{refusal: refusal, id: frame.StreamID})
+	return true
+}
+
+// queueRefusal sets the dueTime of a new stream.
+func (p *http2Protocol) queueRefusal(stream shedStream) {
+	l := p.connection.loop
+	stream.refusal.Count++
+	if !p.isShedding {
+		p.isShedding, l.shedding = true, append(l.shedding, p.connection)
+	}
+	stream.dueTime = l.refusalSchedule.addRefusal(l.now.Sub(processStartTime))
+	p.shedStreams = append(p.shedStreams, stream)
+	p.openShedCount++
+	l.shedStreamCount++
+}
+
+// findShedStream returns nil unless the stream is open and waits for its refusal.
+func (p *http2Protocol) findShedStream(streamID uint32) *shedStream {
+	index := len(p.shedStreams) - 1
+	if index < 0 || streamID < p.shedStreams[0].id {
+		return nil
+	}
+	if p.shedStreams[index].id > streamID {
+		// IDs differ by at least 2, and most resets are of the oldest streams.
+		end := min(index, int(streamID-p.shedStreams[0].id)/2)
+		index = sort.Search(end, func(index int) bool { return p.shedStreams[index].id >= streamID })
+	}
+	if p.shedStreams[index].id != streamID || p.shedStreams[index].refusal == nil {
+		return nil
+	}
+	return &p.shedStreams[index]
+}
+
+// sendRefusals visits a connection in the loop's list shedding.
+func (c *connection) sendRefusals() {
+	p, l := c.protocol.(*http2Protocol), c.loop
+	now, sentCount := l.now.Sub(processStartTime), 0
+	for ; sentCount < len(p.shedStreams); sentCount++ {
+		stream := &p.shedStreams[sentCount]
+		if stream.refusal == nil {
+			continue
+		}
+		// A delay must leave streams to the connection's other calls. Their responses go first, but not for ever.
+		isYielding := p.waiting.Len() > 0 && now-stream.dueTime < maxRefusalDelay
+		mayWait := p.state == http2Serving && p.callCount+p.openShedCount <= l.options.MaxStreams*3/4
+		if stream.dueTime > now && mayWait || isYielding || !p.writeRefusal(stream) {
+			break
+		}
+		p.openShedCount--
+	}
+	p.shedStreams, l.shedStreamCount = p.shedStreams[sentCount:], l.shedStreamCount-sentCount
+	if p.isShedding = len(p.shedStreams) > 0; !p.isShedding {
+		p.shedStreams = nil
+		p.checkIdle()
+		return
+	}
+	l.shedding = append(l.shedding, c)
+	if now-p.shedStreams[0].dueTime > l.options.SendTimeout {
+		c.closeWithCause(ErrSendTimeout)
+	}
+}
+
+// writeRefusal returns false if the stream must wait for the peer.
+func (p *http2Protocol) writeRefusal(stream *shedStream) bool {
+	refusal, body := stream.refusal, stream.refusal.Response.Body
+	// A Call deals with the rest of a request, and with a stream's window.
+	if !stream.hasRequestEnded || int64(len(body)) > p.initialSendWindow {
+		call := newCall(p.connection, 2)
+		call.stream, call.hasRequestEnded = http2Stream{id: stream.id, sendWindow: p.initialSendWindow}, stream.hasRequestEnded
+		p.streams[stream.id] = call
+		p.countCall(call)
+		call.Respond(refusal.Response)
+		return true
+	}
+	if int64(len(body)) > p.sendWindow || p.connection.getRoom() <= 0 && (p.connection.writeOutput() != nil || p.connection.getRoom() <= 0) {
+		return false
+	}
+	refusal.encodeFields(p.connection.loop)
+	hasTrailer := len(refusal.Response.Trailer) > 0
+	p.writeHeaderBlock(stream.id, append(p.startHeaderBlock(), refusal.header...), len(body) == 0 && !hasTrailer)
+	if len(body) > 0 {
+		_ = p.framer.WriteData(stream.id, !hasTrailer, body)
+		p.sendWindow -= int64(len(body))
+	}
+	if hasTrailer {
+		p.writeHeaderBlock(stream.id, refusal.trailer, true)
+	}
+	return true
+}
+
+func (r *Refusal) encodeFields(l *Loop) {
+	if date := l.date.format(l.now); date != r.date {
+		r.date = date
+		r.header = l.appendResponseHeader(r.header[:0], r.Response.Status, r.Response.Header, r.Response.getContentLength())
+		r.trailer = l.fieldEncoder.appendFields(r.trailer[:0], r.Response.Trailer)
+	}
+}
+
+// discardShedData reports whether frame continues the request of a shedStream.
+func (p *http2Protocol) discardShedData(frame *http2.DataFrame) bool {
+	stream := p.findShedStream(frame.StreamID)
+	if stream == nil || stream.hasRequestEnded {
+		return false
+	}
+	stream.hasRequestEnded = frame.StreamEnded()
+	p.returnConnectionWindow(int(frame.Length))
+	return true
+}
+
+// dropRefusals follows the end of the connection.
+func (p *http2Protocol) dropRefusals() {
+	p.connection.loop.shedStreamCount -= len(p.shedStreams)
+	p.shedStreams, p.openShedCount = nil, 0
+}
