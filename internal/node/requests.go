@@ -17,7 +17,8 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 
 // routeOperations is linking.Routes.Route.
 func (n *Node) routeOperations(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
-	now, interval := n.loop.Now(), computeRoutingInterval(len(operations), len(n.hosts), options.Wait)
+	now := n.loop.Now()
+	interval := n.routingPacer.chooseInterval(now, len(operations), len(n.hosts), options.Wait)
 	if interval > 0 {
 		deliver = n.routingPacer.trackCall(len(operations), deliver)
 	}

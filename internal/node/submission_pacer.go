@@ -19,23 +19,15 @@ const (
 	routingIntervalPerShard = 250 * time.Microsecond
 	minFinalRoutingInterval = pendingRoutingInterval
 	maxFinalRoutingInterval = 8 * time.Millisecond
+	// A batch whose caller awaits pending receipts may wait a millisecond for each operationRatePerMillisecond that the node gets
+	// in small calls, within the same bounds. Below pendingRoutingInterval it does not wait.
+	operationRatePerMillisecond = 20_000
+	// rateWindow is the period over which that rate is measured.
+	rateWindow = 250 * time.Millisecond
 	// A call with unpacedOperationsPerShard for each shard, and at least minUnpacedOperations, fills its own messages.
 	unpacedOperationsPerShard = 16
 	minUnpacedOperations      = 64
 )
-
-// computeRoutingInterval returns the longest time for which a call may wait for others, or 0.
-func computeRoutingInterval(operationCount, shardCount int, wait receipt.Wait) time.Duration {
-	switch {
-	case operationCount == 0 || operationCount >= max(minUnpacedOperations, unpacedOperationsPerShard*shardCount):
-		return 0
-	case wait == receipt.WaitFinal:
-		return min(max(time.Duration(shardCount)*routingIntervalPerShard, minFinalRoutingInterval), maxFinalRoutingInterval)
-	case operationCount == 1:
-		return pendingRoutingInterval
-	}
-	return 0
-}
 
 // submissionPacer decides when the routing loops wake for paced calls. It is safe for concurrent use.
 type submissionPacer struct {
@@ -48,6 +40,38 @@ type submissionPacer struct {
 	// batchNumber counts the releases. timerTime is that of the earliest timer that waits to make the next, or zero.
 	batchNumber uint64
 	timerTime   time.Time
+	// windowOperationCount operations have come in small calls since windowStart. operationRate is that of the previous window.
+	windowStart          time.Time
+	windowOperationCount int
+	operationRate        float64
+}
+
+// chooseInterval records a call, and returns the longest time for which it may wait for others, or 0.
+func (p *submissionPacer) chooseInterval(now time.Time, operationCount, shardCount int, wait receipt.Wait) time.Duration {
+	if operationCount == 0 || operationCount >= max(minUnpacedOperations, unpacedOperationsPerShard*shardCount) {
+		return 0
+	}
+	finalInterval := min(max(time.Duration(shardCount)*routingIntervalPerShard, minFinalRoutingInterval), maxFinalRoutingInterval)
+	loadInterval := time.Duration(p.updateOperationRate(now, operationCount) / operationRatePerMillisecond * float64(time.Millisecond))
+	switch {
+	case wait == receipt.WaitFinal:
+		return finalInterval
+	case operationCount == 1:
+		return pendingRoutingInterval
+	case loadInterval >= pendingRoutingInterval:
+		return min(loadInterval, finalInterval)
+	}
+	return 0
+}
+
+func (p *submissionPacer) updateOperationRate(now time.Time, operationCount int) float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if elapsed := now.Sub(p.windowStart); elapsed >= rateWindow {
+		p.operationRate, p.windowStart, p.windowOperationCount = float64(p.windowOperationCount)/elapsed.Seconds(), now, 0
+	}
+	p.windowOperationCount += operationCount
+	return p.operationRate
 }
 
 // pacedCall tells the pacer when a call ends.

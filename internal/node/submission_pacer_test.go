@@ -74,8 +74,25 @@ func TestRoutingIntervalFollowsTheFanOutAndTheAwaitedReceipt(t *testing.T) {
 		{100, 64, receipt.WaitFinal, maxFinalRoutingInterval},
 		{8192, 64, receipt.WaitFinal, 0},
 	} {
-		if interval := computeRoutingInterval(test.operationCount, test.shardCount, test.wait); interval != test.expected {
+		if interval := new(submissionPacer).chooseInterval(time.Unix(1, 0), test.operationCount, test.shardCount, test.wait); interval != test.expected {
 			t.Errorf("the interval of %+v is %v", test, interval)
+		}
+	}
+}
+
+func TestBatchThatAwaitsPendingReceiptsWaitsOnlyOnABusyNode(t *testing.T) {
+	p, now := new(submissionPacer), time.Unix(1, 0)
+	for _, phase := range []struct {
+		operationsPerMillisecond int
+		expected                 time.Duration
+	}{{20, 0}, {100, 5 * time.Millisecond}, {1000, maxFinalRoutingInterval}, {20, 0}} {
+		var interval time.Duration
+		for range 3 * rateWindow / time.Millisecond {
+			now = now.Add(time.Millisecond)
+			interval = p.chooseInterval(now, phase.operationsPerMillisecond, 64, receipt.WaitOutcome)
+		}
+		if interval != phase.expected {
+			t.Errorf("the interval at %d operations a millisecond is %v, expected %v", phase.operationsPerMillisecond, interval, phase.expected)
 		}
 	}
 }

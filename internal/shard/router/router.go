@@ -73,8 +73,9 @@ type Router struct {
 	submissions []*submission
 	// unansweredCounts has an element for each caller that has used the shard.
 	unansweredCounts map[string]*int
-	// scanTime is at or before the next deadline or retry of any submission.
-	scanTime time.Time
+	// scanTime is at or before the next deadline of any submission, and the next retry of any that is not in forwards.
+	// forwardRetryTime is at or before the next retry of those that are.
+	scanTime, forwardRetryTime time.Time
 	// maxRetryDelay is that of the last tick.
 	maxRetryDelay time.Duration
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.

@@ -61,3 +61,35 @@ func TestWithheldOperationsAreResentAtOnceOnlyAfterAnAnswer(t *testing.T) {
 		t.Errorf("the positions %v are resent after %v, expected [2 3] after %v", current.forwardedPositions, current.retryTime.Sub(loop.Now()), firstRetryDelay)
 	}
 }
+
+func TestAnsweredForwardCausesNoScanAndALostOneIsResent(t *testing.T) {
+	scheduler, network := simulator.NewScheduler(1), &forwardRecorder{}
+	loop := scheduler.NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	r.Tick(loop.Now())
+	checkCount := 0
+	options := receipt.Options{Timeout: time.Minute, CheckFence: func() (isHeld, isFenced bool) {
+		checkCount++
+		return false, false
+	}}
+	submitAndWait := func(isAnswered bool) {
+		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, options, func([]receipt.Update) {})
+		if isAnswered {
+			accepted := receipt.Update{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 1}}
+			r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[len(network.ids)-1], Updates: receipt.EncodeUpdates([]receipt.Update{accepted})})
+		}
+		for range firstRetryDelay/TickInterval + 1 {
+			scheduler.RunFor(TickInterval)
+			r.Tick(loop.Now())
+		}
+	}
+	submitAndWait(true)
+	if checkCount != 1 {
+		t.Errorf("CheckFence was called %d times, expected only before the forward", checkCount)
+	}
+	submitAndWait(false)
+	if len(network.ids) != 3 {
+		t.Errorf("%d forwards were sent, expected two and one resend", len(network.ids))
+	}
+}

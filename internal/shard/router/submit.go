@@ -247,9 +247,29 @@ func (r *Router) scheduleScan(current *submission) {
 	if !current.isFinished() && current.deadline.Before(r.scanTime) {
 		r.scanTime = current.deadline
 	}
-	if current.unansweredCount > 0 && current.retryTime.Before(r.scanTime) {
-		r.scanTime = current.retryTime
+	if current.unansweredCount == 0 {
+		return
 	}
+	bound := &r.scanTime
+	if r.forwards[current.forwardID] == current {
+		bound = &r.forwardRetryTime
+	}
+	if current.retryTime.Before(*bound) {
+		*bound = current.retryTime
+	}
+}
+
+// isScanDue updates forwardRetryTime once that has passed. Most forwards have their reply by then, and need no scan.
+func (r *Router) isScanDue(now time.Time) bool {
+	if !now.Before(r.forwardRetryTime) {
+		r.forwardRetryTime = now.Add(maxScanInterval)
+		for _, current := range r.forwards {
+			if current.retryTime.Before(r.forwardRetryTime) {
+				r.forwardRetryTime = current.retryTime
+			}
+		}
+	}
+	return !now.Before(r.scanTime) || !now.Before(r.forwardRetryTime)
 }
 
 // isQueuedAtLeader reports whether the leader is still answering the submission's forward or earlier ones. A resend would
@@ -264,7 +284,7 @@ func (r *Router) tickSubmissions(now time.Time) {
 	for len(r.submissions) > 0 && r.submissions[0].isFinished() {
 		r.submissions[0], r.submissions = nil, r.submissions[1:]
 	}
-	if now.Before(r.scanTime) {
+	if !r.isScanDue(now) {
 		return
 	}
 	r.scanTime = now.Add(maxScanInterval)
