@@ -23,9 +23,8 @@ func (d *Dispatcher) rankProvers() []*remoteProver {
 		if prover.freeWorkerCount == 0 || d.isAnswerLate(prover, 1) {
 			return math.Inf(1)
 		}
-		// The offer and the job take a round trip each.
 		speed := float64(cmp.Or(prover.iterationsPerSecond, unknownSpeed))
-		return float64(d.config.GetProofIterations())/speed + 2*prover.link.getDistance().Seconds()
+		return float64(d.config.GetProofIterations())/speed + prover.link.estimateDelay().Seconds()
 	}
 	slices.SortStableFunc(ranked, func(a, b *remoteProver) int { return cmp.Compare(estimateSeconds(a), estimateSeconds(b)) })
 	return ranked

@@ -130,3 +130,30 @@ func TestNearProversAreUsedBeforeFasterDistantOnes(t *testing.T) {
 	c.runLoad(3 * time.Second)
 	c.requireResults(proofTime + dispatchTime)
 }
+
+func TestDistantProverIsChargedTheDeliveryOfItsJobs(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 4, proverCount: 4, workerCount: 8})
+	isDistant := func(name string) bool { return name >= "prover-3" }
+	c.network.GetLinkDelay = func(from, to string) time.Duration {
+		if isDistant(from) || isDistant(to) {
+			return 10 * time.Millisecond
+		}
+		return 0
+	}
+	// The distant provers save more than their two round trips, but less than the transfer of a job.
+	link := c.NewProcess()
+	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		_, isJob := message.(*wire.ProofJob)
+		if isJob && isDistant(to) {
+			link.AfterFunc(120*time.Millisecond, func() { c.provers[to].handler(from, message) })
+		}
+		return !isJob || !isDistant(to)
+	}
+	for _, name := range []string{"prover-1", "prover-2"} {
+		c.provers[name].slowdown = 1.3
+	}
+	c.runLoad(4 * time.Second)
+	c.latencies = nil
+	c.runLoad(3 * time.Second)
+	c.requireResults(proofTime*13/10 + tickInterval + dispatchTime)
+}
