@@ -20,8 +20,8 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// probeTicks of silence cause a probe.
 	probeTicks = 3
-	// A node is left if another answers while its probe stays unanswered for minProbeWait plus two round trips. The
-	// wait rises up to maxProbeWait after slow answers, so a busy node is not left again and again.
+	// A node is left if another answers while its probe stays unanswered for minProbeWait plus a round trip. The
+	// wait rises up to maxProbeWait plus two after slow answers, so a busy node is not left again and again.
 	minProbeWait, maxProbeWait = 60 * time.Millisecond, 200 * time.Millisecond
 	// refreshTicks is the interval of routing updates, and of the probes of an unavailable or avoided node.
 	refreshTicks = 12
@@ -212,7 +212,7 @@ func (p *Pool) finishProbe(node *Node, routing *pollardv1.GetRoutingResponse, ro
 	if node.roundTripCount++; node.roundTripCount == 1 || roundTrip < node.roundTrip {
 		node.roundTrip = roundTrip
 	}
-	node.probeWait.MinTimeout, node.probeWait.MaxTimeout = minProbeWait+2*node.roundTrip, maxProbeWait+2*node.roundTrip
+	node.probeWait.MinTimeout, node.probeWait.MaxTimeout = minProbeWait+node.roundTrip, maxProbeWait+2*node.roundTrip
 	node.isAvoided = routing.GetAvoid()
 	if !node.isAvailable() {
 		node.probeWait.Observe()
