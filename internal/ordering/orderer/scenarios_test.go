@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ var regionRoundTrips = map[string]time.Duration{"ab": 30 * time.Millisecond, "ac
 //	kill, power-off, pause, resume, restart, stop, report-exit, isolate NAME...     only kill and stop close the sockets
 //	partition NAME... from=(NAME, ...), block NAME to=NAME, heal
 //	delay NAME... by=DURATION, slow-disk NAME... by=DURATION, flap NAME by=DURATION period=DURATION
+//	limit-bulk NAME... bytes=RATE     what they receive each second in bulk messages
 //	set-leader-zone [ZONE], propose NODE, wait DURATION
 //	run DURATION [nodes=(NAME, ...)] [max-latency=DURATION]     each node orders blocks and reads, one at a time
 //
@@ -130,6 +132,10 @@ func (s *scenario) injectFault(fault string, host *machine, options map[string][
 		c.network.SendDelays[host.name] = s.parseDuration(options["by"][0])
 	case "slow-disk":
 		host.process.MaxWorkDelay = max(s.parseDuration(options["by"][0]), simulator.DefaultMaxWorkDelay)
+	case "limit-bulk":
+		rate, err := strconv.Atoi(options["bytes"][0])
+		s.requireNoError(err)
+		c.network.BulkRates[host.name] = rate
 	case "flap":
 		c.network.SendDelays[host.name] = s.parseDuration(options["by"][0]) - c.network.SendDelays[host.name]
 		c.AfterFunc(s.parseDuration(options["period"][0])/2, func() { s.injectFault(fault, host, options) })
