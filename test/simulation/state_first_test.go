@@ -268,6 +268,58 @@ func TestSwitchToTheCompleteStoreKeepsTheAcknowledgedBodies(t *testing.T) {
 	}, copyStateFirst, func(p *parameters) { p.shardTuning.ChunkBytes = 0 })
 }
 
+func TestCopyOfTheHistoryResumesAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, side := range []string{"recipient", "source"} {
+		t.Run(side, func(t *testing.T) {
+			t.Parallel()
+			runLossScenario(t, func(s *simulation) {
+				s.growHistory()
+				recipient, source := s.listReplicas(0)[2], ""
+				// The first download stops before its fifth sealed segment.
+				const stopIndex = 6
+				isStopped, resumedID, startCounts := false, uint64(0), map[string]int{}
+				s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+					if request, _ := message.(*wire.StoreChunkRequest); request.GetIsResumable() && request.GetShard() == 0 {
+						if source == "" {
+							source, resumedID = to, request.GetTransferId()
+						}
+						if request.GetTransferId() == resumedID && request.GetFileIndex() == stopIndex {
+							isStopped = true
+							return false
+						}
+					}
+					if chunk, _ := message.(*wire.StoreChunk); source != "" && chunk.GetShard() == 0 && chunk.GetOffset() == 0 && strings.HasSuffix(chunk.GetFileName(), ".log") {
+						startCounts[chunk.GetFileName()]++
+					}
+					return s.observeMessage(from, to, message) && !isReplayFromGenesis(message)
+				}
+				s.emptyReplica(recipient)
+				if s.runUntil(progressTimeout, func() bool { return isStopped }); !isStopped {
+					s.failf("the download has not reached file %d", stopIndex)
+					return
+				}
+				victim := recipient
+				if side == "source" {
+					victim = s.nodes[slices.IndexFunc(s.nodes, func(m *machine) bool { return m.name == source })]
+				}
+				clear(startCounts)
+				s.crash(victim)()
+				s.waitUntilResolved(func() string {
+					if report := wire.IndexReports(s.collectReports(), s.shardCount)[0][recipient.name]; report.GetState() != wire.ReplicaReady {
+						return fmt.Sprintf("the copy of the history has not ended: %v", report)
+					}
+					return ""
+				})
+				if startCounts["00000001.log"] > 0 || startCounts["00000005.log"] == 0 {
+					s.failf("after the restart the source has sent %v, expected segment 5 and not segment 1", startCounts)
+				}
+				s.network.Filter = s.observeMessage
+			}, copyStateFirst, func(p *parameters) { p.shardTuning.Store.SegmentBytes, p.localRetention = 1000, time.Hour })
+		})
+	}
+}
+
 func TestPreviousClusterVersionCopiesWholeStores(t *testing.T) {
 	t.Parallel()
 	for activeVersion, expectsStateFirst := range map[uint32]bool{version.V5 - 1: false, version.V5: true} {

@@ -41,8 +41,9 @@ type sourceState struct {
 }
 
 type chunk struct {
-	source *sourceState
-	start  func()
+	source   *sourceState
+	priority Priority
+	start    func()
 	// isFirst is set if the source had no other chunk in progress at the start.
 	isFirst bool
 }
@@ -54,7 +55,7 @@ type chunkLimit struct {
 	downloadCounts [priorityCount]int
 }
 
-// Priority is a download's class for admission. The chunks of admitted downloads take equal turns.
+// Priority is a download's class. The chunks of one class take equal turns.
 type Priority int
 
 // The priorities. A download waits for no download of a later one.
@@ -118,10 +119,10 @@ func (w *Window) FinishDownload(priority Priority, source string, hasFailed bool
 
 // Start runs request on loop once the window has room for a chunk from source. The chunk counts until finish is called
 // on loop, or for timeout. isFull says whether it has arrived with the full size, so that its time is comparable.
-func (w *Window) Start(loop eventloop.Loop, source string, timeout time.Duration, request func(finish func(isFull bool))) {
+func (w *Window) Start(loop eventloop.Loop, priority Priority, source string, timeout time.Duration, request func(finish func(isFull bool))) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	current := &chunk{source: w.getSource(source)}
+	current := &chunk{source: w.getSource(source), priority: priority}
 	current.start = func() {
 		loop.Post(func() {
 			startTime, isFinished := loop.Now(), false
@@ -139,6 +140,7 @@ func (w *Window) Start(loop eventloop.Loop, source string, timeout time.Duration
 		})
 	}
 	w.waiters = append(w.waiters, current)
+	slices.SortStableFunc(w.waiters, func(a, b *chunk) int { return cmp.Compare(a.priority, b.priority) })
 	w.startWaiters()
 }
 

@@ -21,7 +21,7 @@ func TestWindowFillsLinkWithShortQueue(t *testing.T) {
 		var busyTime, maxQueueTime time.Duration
 		var download func(source string)
 		download = func(source string) {
-			window.Start(loop, source, timeout, func(finish func(bool)) {
+			window.Start(loop, Foreground, source, timeout, func(finish func(bool)) {
 				if source == "silent" {
 					return
 				}
@@ -62,7 +62,7 @@ func TestAdmittedDownloadsAreNeverIdleForLong(t *testing.T) {
 			return
 		}
 		queueTime := loop.Now()
-		window.Start(loop, "peer", time.Second, func(finish func(bool)) {
+		window.Start(loop, Foreground, "peer", time.Second, func(finish func(bool)) {
 			maxIdleTime = max(maxIdleTime, loop.Now().Sub(queueTime))
 			idleTime = loop.Now().Add(max(0, idleTime.Sub(loop.Now())) + chunkTime)
 			loop.AfterFunc(idleTime.Sub(loop.Now()), func() {
@@ -103,7 +103,7 @@ func TestEachSourceFillsItsOwnLink(t *testing.T) {
 			window.FinishDownload(Foreground, source, false)
 			return
 		}
-		window.Start(loop, source, time.Second, func(finish func(bool)) {
+		window.Start(loop, Foreground, source, time.Second, func(finish func(bool)) {
 			l := links[source]
 			queueTime := max(0, l.idleTime.Sub(loop.Now()))
 			l.idleTime, l.busyTime, l.maxQueueTime = loop.Now().Add(queueTime+l.chunkTime), l.busyTime+l.chunkTime, max(l.maxQueueTime, queueTime)
@@ -142,7 +142,7 @@ func TestCopyYieldsToOtherMessages(t *testing.T) {
 	var finishChunk func(isFull bool)
 	chunkCount := 0
 	requestChunk := func() {
-		window.Start(loop, "peer", time.Second, func(finish func(bool)) { chunkBacklog, finishChunk = chunkTime, finish })
+		window.Start(loop, Foreground, "peer", time.Second, func(finish func(bool)) { chunkBacklog, finishChunk = chunkTime, finish })
 	}
 	requestChunk()
 	eventloop.Repeat(loop, burstInterval, func() bool {
@@ -204,5 +204,23 @@ func TestBackgroundDownloadsDelayNoForegroundOne(t *testing.T) {
 	window.FinishDownload(Background, "peer", false)
 	if count := admitAll(Background); count != 0 {
 		t.Errorf("%d background downloads were admitted, expected none while the foreground ones fill the window", count)
+	}
+}
+
+func TestBackgroundChunksWaitForForegroundOnes(t *testing.T) {
+	scheduler := simulator.NewScheduler(1)
+	loop := scheduler.NewProcess().NewLoop("downloads")
+	var window Window
+	var actual [4]Priority
+	startedCount := 0
+	for _, priority := range []Priority{Background, Background, Foreground, Foreground} {
+		window.Start(loop, priority, "peer", time.Second, func(func(bool)) {
+			actual[startedCount] = priority
+			startedCount++
+		})
+	}
+	scheduler.RunFor(time.Minute)
+	if expected := [...]Priority{Background, Foreground, Foreground, Background}; actual != expected {
+		t.Errorf("the chunks started with the priorities %v, expected %v", actual, expected)
 	}
 }

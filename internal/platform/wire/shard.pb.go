@@ -905,8 +905,10 @@ type StoreChunkRequest struct {
 	ProbeNumber uint64 `protobuf:"varint,5,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	// Whether the answer may be the state snapshot without the history before it. Set from cluster version 5 on.
 	AcceptsStateOnly bool `protobuf:"varint,6,opt,name=accepts_state_only,json=acceptsStateOnly,proto3" json:"accepts_state_only,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the recipient keeps its files for a later transfer. Set from cluster version 5 on.
+	IsResumable   bool `protobuf:"varint,7,opt,name=is_resumable,json=isResumable,proto3" json:"is_resumable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreChunkRequest) Reset() {
@@ -977,6 +979,13 @@ func (x *StoreChunkRequest) GetProbeNumber() uint64 {
 func (x *StoreChunkRequest) GetAcceptsStateOnly() bool {
 	if x != nil {
 		return x.AcceptsStateOnly
+	}
+	return false
+}
+
+func (x *StoreChunkRequest) GetIsResumable() bool {
+	if x != nil {
+		return x.IsResumable
 	}
 	return false
 }
@@ -2260,7 +2269,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"<\n" +
 	"\fBodyArchived\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd2\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf5\x01\n" +
 	"\x11StoreChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2269,7 +2278,8 @@ const file_shard_proto_rawDesc = "" +
 	"file_index\x18\x03 \x01(\rR\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
 	"\fprobe_number\x18\x05 \x01(\x04R\vprobeNumber\x12,\n" +
-	"\x12accepts_state_only\x18\x06 \x01(\bR\x10acceptsStateOnly\"\xf2\x02\n" +
+	"\x12accepts_state_only\x18\x06 \x01(\bR\x10acceptsStateOnly\x12!\n" +
+	"\fis_resumable\x18\a \x01(\bR\visResumable\"\xf2\x02\n" +
 	"\n" +
 	"StoreChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +

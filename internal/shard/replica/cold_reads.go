@@ -47,6 +47,10 @@ func (r *reader) startReadWithFallback(request *readRequest, class readClass, re
 			done(fmt.Errorf("%s has closed its store of shard %d", r.env.Name, r.env.Shard))
 			return
 		}
+		if number := r.storage.getMissingHistoryNumber(); number > 0 {
+			done(fmt.Errorf("%s has not yet copied the history of shard %d up to block %d", r.env.Name, r.env.Shard, number))
+			return
+		}
 		r.startColdRead(request, class, read, done)
 	})
 }
@@ -56,7 +60,7 @@ func (r *reader) startColdRead(request *readRequest, class readClass, read func(
 	cold := newColdRead(class.coldTimeout, read)
 	request.cancellations = append(request.cancellations, cold.cancel)
 	r.startRead(request, class.cold, 0, cold.run, func(err error) {
-		r.env.Metrics.recordColdRead(err)
+		r.storage.recordColdRead(err)
 		done(err)
 	})
 }
@@ -111,7 +115,7 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 	shard := t.env.Shard
 	cold := newColdRead(coldPointReadTimeout, func(source *store.Store) error { return readInputs(source, shard, single) })
 	t.storage.startRead(workpool.ClassColdPoint, single.Caller, 0, cold.run, func(err error) {
-		t.env.Metrics.recordColdRead(err)
+		t.storage.recordColdRead(err)
 		// Only the leader knows whether a capture needs its hold's record.
 		if err != nil && !single.Inputs[0].IsHoldUnreadable {
 			single.Inputs[0] = leader.Input{Outcome: receipt.NewRefused(shard, receipt.RefusalUnavailable)}
@@ -141,7 +145,7 @@ func (t *tenure) startOrderedPeriodRead(current *term, request *leader.OrderedPe
 			return
 		}
 		start(workpool.ClassColdPoint, 0, newColdRead(stateReadTimeout, read).run, func(err error) {
-			t.env.Metrics.recordColdRead(err)
+			t.storage.recordColdRead(err)
 			finish(err)
 		})
 	})

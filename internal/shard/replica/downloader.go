@@ -12,7 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// downloader writes a peer's file set to the store's staging directory.
+// downloader requests a peer's file set, chunk by chunk.
 type downloader struct {
 	env      *environment
 	owner    downloadOwner
@@ -26,14 +26,18 @@ type downloader struct {
 	retryTick int
 }
 
-// downloadOwner decides what becomes of a download.
+// downloadOwner stores the files of a download, and decides what becomes of it.
 type downloadOwner interface {
 	// acceptFileSet is called with the first chunk. A refusal counts as the source's failure.
 	acceptFileSet(tipNumber block.Number) bool
+	// countStagedBytes and writeChunk run off the loop. They give the size of the files from fileIndex on that need no download,
+	// and the number of such files that directly follow the chunk.
+	countStagedBytes(fileIndex int) int64
+	writeChunk(source string, chunk *wire.StoreChunk) (skippedCount int, _ error)
 	// handleWrittenChunk must call the downloader's requestNextChunk, finishDownload or abortDownload.
 	handleWrittenChunk(tipNumber block.Number, isLast bool)
-	// discardFiles must abort installer.
-	discardFiles(installer *store.Installer)
+	// handleAbortedDownload gets the local error that has ended the download, if any.
+	handleAbortedDownload(writeErr error)
 }
 
 // storeDownload is one attempt to copy a peer's files.
@@ -45,10 +49,10 @@ type storeDownload struct {
 	nextCursor chunkCursor
 	// finishChunk returns the current chunk's room in the node's window.
 	finishChunk func(isFull bool)
-	// fileSetID and installer are set by the first chunk.
+	// fileSetID is set by the first chunk.
 	fileSetID uint64
-	installer *store.Installer
 	isWriting bool
+	writeErr  error
 }
 
 type chunkCursor struct {
@@ -72,7 +76,7 @@ func (d *downloader) tryStartDownload(candidates []string, acceptsStateOnly bool
 		RequestChunk: func(id uint64, cursor chunkCursor, probeNumber uint64) {
 			env.Network.Send(source, &wire.StoreChunkRequest{
 				Shard: uint32(env.Shard), TransferId: id, FileIndex: cursor.fileIndex, Offset: cursor.offset, ProbeNumber: probeNumber,
-				AcceptsStateOnly: acceptsStateOnly,
+				AcceptsStateOnly: acceptsStateOnly, IsResumable: d.priority == chunked.Background,
 			})
 		},
 		OnTimeout: func() {
@@ -94,25 +98,23 @@ func (d *downloader) abortDownload(hasSourceFailed bool) {
 		d.failureCounts[current.source]++
 	}
 	d.env.CopyWindow.FinishDownload(d.priority, current.source, hasSourceFailed)
-	if current.download.Cancel(); current.installer != nil {
-		d.owner.discardFiles(current.installer)
-	}
+	current.download.Cancel()
+	d.owner.handleAbortedDownload(current.writeErr)
 }
 
-// finishDownload returns the files of a download whose last chunk is written.
-func (d *downloader) finishDownload() *store.Installer {
+// finishDownload ends a download whose last chunk is written.
+func (d *downloader) finishDownload() {
 	current := d.current
 	d.current = nil
 	d.env.Metrics.storeCopies.Inc()
 	d.env.CopyWindow.FinishDownload(d.priority, current.source, false)
 	clear(d.failureCounts)
 	d.timer.Reset()
-	return current.installer
 }
 
 func (d *downloader) requestNextChunk() {
 	current, cursor := d.current, d.current.nextCursor
-	d.env.CopyWindow.Start(d.env.Loop, current.source, chunkRetryInterval, func(finish func(bool)) {
+	d.env.CopyWindow.Start(d.env.Loop, d.priority, current.source, chunkRetryInterval, func(finish func(bool)) {
 		current.finishChunk = finish
 		current.download.RequestNext(cursor)
 	})
@@ -128,53 +130,55 @@ func (d *downloader) handleChunk(chunk *wire.StoreChunk) {
 	if current == nil || !current.download.AcceptChunk(chunk.GetTransferId(), cursor) {
 		return
 	}
-	if current.installer == nil && d.owner.acceptFileSet(block.Number(chunk.GetTipNumber())) {
+	if cursor == (chunkCursor{}) && d.owner.acceptFileSet(block.Number(chunk.GetTipNumber())) {
 		current.fileSetID = chunk.GetFileSetId()
 	}
 	if current.fileSetID != chunk.GetFileSetId() {
 		d.abortDownload(true)
 		return
 	}
-	// The first write of a file also syncs and verifies the previous one. That is no queue, and leaves the link idle.
-	if cursor.offset == 0 {
+	// The first or the last write of a file also syncs and verifies one. That is no queue, and leaves the link idle.
+	if cursor.offset == 0 || isEndOfFile(chunk) {
 		current.finishChunk(false)
 	}
 	current.nextCursor = chunkCursor{cursor.fileIndex, cursor.offset + int64(len(chunk.GetData()))}
-	if current.nextCursor.offset >= chunk.GetFileSize() {
+	if isEndOfFile(chunk) {
 		current.nextCursor = chunkCursor{fileIndex: cursor.fileIndex + 1}
 	}
-	d.writeChunk(current, chunk)
+	d.startWrite(current, chunk)
 }
 
-func (d *downloader) writeChunk(current *storeDownload, chunk *wire.StoreChunk) {
+func (d *downloader) startWrite(current *storeDownload, chunk *wire.StoreChunk) {
 	env := d.env
+	var skippedCount int
 	var err, spaceErr error
 	current.isWriting = true
 	env.Loop.Go(func() {
-		if spaceErr = store.CheckSpace(env.FS, env.FS.PathDir(env.Directory), chunk.GetRemainingBytes()); spaceErr != nil {
-			return
+		missingBytes := chunk.GetRemainingBytes() - d.owner.countStagedBytes(int(chunk.GetFileIndex()))
+		if spaceErr = store.CheckSpace(env.FS, env.FS.PathDir(env.Directory), max(missingBytes, 0)); spaceErr == nil {
+			skippedCount, err = d.owner.writeChunk(current.source, chunk)
 		}
-		if current.installer == nil {
-			if current.installer, err = store.NewInstaller(env.FS, env.Directory); err != nil {
-				return
-			}
-		}
-		err = current.installer.Append(chunk.GetFileName(), chunk.GetData())
 	}, func() {
 		if err != nil && !disk.IsResourceError(err) && !errors.Is(err, store.ErrCorrupt) {
 			env.Loop.Fail(fmt.Errorf("write the copy of shard %d: %w", env.Shard, err))
 			return
 		}
-		current.isWriting = false
+		current.isWriting, current.writeErr = false, errors.Join(spaceErr, err)
+		current.nextCursor.fileIndex += uint32(skippedCount)
 		current.finishChunk(len(chunk.GetData()) == env.Tuning.ChunkBytes)
+		env.Metrics.copiedBytes.Add(float64(len(chunk.GetData())))
 		switch {
 		case env.isClosed:
-		case spaceErr != nil || err != nil:
-			env.Logger.Error("postponed the copy of a peer's store", "error", errors.Join(spaceErr, err))
+		case current.writeErr != nil:
+			env.Logger.Error("postponed the copy of a peer's store", "error", current.writeErr)
 			d.retryTick = env.ticks + copyRetryTicks
 			d.abortDownload(false)
 		default:
 			d.owner.handleWrittenChunk(block.Number(chunk.GetTipNumber()), current.nextCursor.fileIndex >= chunk.GetFileCount())
 		}
 	})
+}
+
+func isEndOfFile(chunk *wire.StoreChunk) bool {
+	return chunk.GetOffset()+int64(len(chunk.GetData())) >= chunk.GetFileSize()
 }

@@ -5,21 +5,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 var (
 	errStateOnlyStoreClosed = errors.New("the state-only store has closed, or is to be replaced by a copy")
-	errDownloadAborted      = errors.New("the download has ended early")
+	errHistoryDiskLow       = errors.New("the disk is nearly full")
 	errReplacementNotSynced = errors.New("a write to the complete store has failed")
 )
 
+const (
+	// replayPauseFactor times the duration of a replayed block's commit precedes the next one, so the replay takes an eighth of a core.
+	replayPauseFactor = 7
+	// flushPollInterval is the interval at which the switch checks the last flush of the complete store.
+	flushPollInterval = 5 * time.Millisecond
+)
+
 // historyCopier replaces a state-only store with a complete one, from a peer or else from the history location. The state-only store serves the shard until the last phase,
-// and stays unchanged until the installation, so a crash at any point costs only the copy. See journal/state-first-copies.md.
+// and stays unchanged until the installation, so a crash at any point loses no block. See journal/state-first-copies.md.
 type historyCopier struct {
 	*downloader
 	env      *environment
@@ -27,14 +38,12 @@ type historyCopier struct {
 	repairer *repairer
 	// Invariant: attempt is nil exactly if storage.isStagingReserved is false.
 	attempt *historyCopy
-	// noSourceTicks counts, between attempts, while no peer could supply the history.
-	noSourceTicks int
 }
 
 type historyCopyPhase int
 
 const (
-	// downloadingHistory writes a complete peer's files to the staging directory. An attempt from the location skips it.
+	// downloadingHistory waits for a complete peer, and copies the files that are not yet staged: see history_download.go.
 	downloadingHistory historyCopyPhase = iota
 	// replayingBlocks commits there the blocks that the state-only store has gained since.
 	replayingBlocks
@@ -51,9 +60,14 @@ type historyCopy struct {
 	// ctx ends the reads of the location once failure is set.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// installer is set when the download has ended, and complete while its directory is open.
+	// files has the download, unless the history comes from the location. It last had a source at sourceTick.
+	files      *store.HistoryInstaller
+	sourceTick int
+	// installer has the staging directory, and complete is set while that is open.
 	installer *store.Installer
 	complete  *store.Store
+	// minRemainingCount is the lowest countRemainingBlocks so far.
+	minRemainingCount int
 	// blocks follow the tip of complete, which is saving their bodies.
 	blocks []store.ExportedBlock
 	// isWaiting is set during a step whose callback calls advance.
@@ -68,50 +82,27 @@ func newHistoryCopier(env *environment, storage *storage, repairer *repairer) *h
 	return h
 }
 
-// tick reports whether the copier occupies the staging directory. It may be called after the replica has closed.
+// tick reports whether the copier occupies a staging directory. It may be called after the replica has closed.
 func (h *historyCopier) tick() bool {
 	if h.attempt == nil {
-		h.maybeStart()
+		h.maybeStartAttempt()
 	} else {
 		h.advance()
 	}
 	return h.attempt != nil
 }
 
-// hasMissingHistory takes a peer's status.
-func (h *historyCopier) hasMissingHistory(status *wire.ReplicaStatus) bool {
-	return status.GetMissingHistoryNumber() == 0 && block.Number(status.GetNumber()) >= h.storage.getMissingHistoryNumber()
-}
-
-func (h *historyCopier) maybeStart() {
-	storage := h.storage
+func (h *historyCopier) maybeStartAttempt() {
+	env, storage := h.env, h.storage
 	// The catch-up gets the links first.
-	if h.env.isClosed || storage.getMissingHistoryNumber() == 0 || storage.applied.Store == nil || storage.isChanging ||
-		h.repairer.isCopying() || h.repairer.prefersCopy() {
-		h.noSourceTicks = 0
+	if env.isClosed || storage.getMissingHistoryNumber() == 0 || storage.applied.Store == nil || storage.isChanging ||
+		h.repairer.isCopying() || h.repairer.prefersCopy() || env.ticks < h.retryTick || env.condition.DiskLow {
 		return
 	}
-	candidates := h.env.listSources(h.hasMissingHistory)
-	h.noSourceTicks++
-	if len(candidates) > 0 {
-		h.noSourceTicks = 0
-	}
-	switch {
-	case h.env.ticks < h.retryTick:
-	case len(candidates) > 0:
-		source, isStarted := h.tryStartDownload(candidates, false)
-		if isStarted {
-			h.env.Logger.Info("copying a peer's history in the background", "from", source, "missing_number", storage.getMissingHistoryNumber())
-			h.startAttempt()
-		}
-	case h.noSourceTicks > waitTicks && h.env.view.Config.GetHistory() != nil && !mayAnyPeerSatisfy(h.env, h.hasMissingHistory):
-		h.startFromLocation()
-	}
-}
-
-func (h *historyCopier) startAttempt() {
-	h.attempt, h.storage.isStagingReserved = &historyCopy{stateOnly: h.storage.store, storeID: h.storage.id}, true
+	h.attempt = &historyCopy{stateOnly: storage.store, storeID: storage.id, sourceTick: env.ticks, minRemainingCount: math.MaxInt}
 	h.attempt.ctx, h.attempt.cancel = context.WithCancel(context.Background())
+	storage.isStagingReserved = true
+	h.findStagedFiles()
 }
 
 func (h *historyCopier) endAttempt() {
@@ -119,49 +110,17 @@ func (h *historyCopier) endAttempt() {
 	h.attempt, h.storage.isStagingReserved = nil, false
 }
 
-// startFromLocation takes the location's snapshot, as a snapshotInstaller does, or else the genesis.
-func (h *historyCopier) startFromLocation() {
-	env, options := h.env, h.storage.buildOptions(h.env.Directory)
-	prepare := func(context.Context) (*store.Installer, error) { return store.NewInstaller(env.FS, env.Directory) }
-	if shards := env.view.Config.GetHistory().GetSnapshot().GetShards(); shards != nil && shards[env.Shard].GetNumber() > 0 {
-		isExpired := expireUpToSnapshot(env)
-		if !isExpired {
-			h.retryTick = env.ticks + copyRetryTicks
-			return
-		}
-		prepare = func(ctx context.Context) (*store.Installer, error) {
-			return store.StageSnapshot(ctx, options, shards[env.Shard])
-		}
-	}
-	env.Logger.Warn("no replica has the shard's history; reading it from the history location", "missing_number", h.storage.getMissingHistoryNumber())
-	h.startAttempt()
-	h.openCompleteStore(prepare)
-}
+// fail keeps the first error that is not nil.
+func (c *historyCopy) fail(err error) { c.failure = cmp.Or(c.failure, err) }
 
 func (h *historyCopier) describeProblem() string {
-	if h.noSourceTicks < reportDelayTicks || h.storage.getMissingHistoryNumber() == 0 {
+	attempt := h.attempt
+	if attempt == nil || attempt.phase != downloadingHistory || h.current != nil || h.env.ticks-attempt.sourceTick < reportDelayTicks ||
+		slices.ContainsFunc(h.env.listPeers(), func(member peers.Member) bool { return member.IsConnected && h.hasMissingHistory(member.Status) }) {
 		return ""
 	}
 	return fmt.Sprintf("no reachable replica has the history up to block %d, so operations and reads that need it are refused", h.storage.getMissingHistoryNumber())
 }
-
-func (h *historyCopier) acceptFileSet(tipNumber block.Number) bool {
-	return tipNumber >= h.attempt.stateOnly.GetMissingHistoryNumber()
-}
-
-func (h *historyCopier) handleWrittenChunk(_ block.Number, isLast bool) {
-	switch {
-	case h.attempt.failure != nil:
-		h.advance()
-	case isLast:
-		installer := h.finishDownload()
-		h.openCompleteStore(func(context.Context) (*store.Installer, error) { return installer, installer.Verify() })
-	default:
-		h.requestNextChunk()
-	}
-}
-
-func (h *historyCopier) discardFiles(installer *store.Installer) { h.attempt.installer = installer }
 
 // runStep runs work off the loop and then, if that succeeds, done.
 func (h *historyCopier) runStep(work func() error, done func()) {
@@ -169,7 +128,8 @@ func (h *historyCopier) runStep(work func() error, done func()) {
 	var err error
 	attempt.isWaiting = true
 	h.env.Loop.Go(func() { err = work() }, func() {
-		attempt.isWaiting, attempt.failure = false, cmp.Or(attempt.failure, err)
+		attempt.isWaiting = false
+		attempt.fail(err)
 		if err == nil {
 			done()
 		}
@@ -184,10 +144,10 @@ func (h *historyCopier) advance() {
 		return
 	}
 	if attempt.phase != switchingStores && (h.env.isClosed || h.storage.id != attempt.storeID || h.repairer.prefersCopy()) {
-		attempt.failure = cmp.Or(attempt.failure, errStateOnlyStoreClosed)
+		attempt.fail(errStateOnlyStoreClosed)
 	}
-	if attempt.phase == downloadingHistory && h.current == nil {
-		attempt.failure = cmp.Or(attempt.failure, errDownloadAborted)
+	if attempt.phase == downloadingHistory && h.env.condition.DiskLow {
+		attempt.fail(errHistoryDiskLow)
 	}
 	if attempt.failure != nil {
 		attempt.cancel()
@@ -196,7 +156,9 @@ func (h *historyCopier) advance() {
 	case attempt.isWaiting:
 	case attempt.failure != nil:
 		h.discardAttempt()
+	case h.current != nil:
 	case attempt.phase == downloadingHistory:
+		h.maybeStartDownload()
 	case len(attempt.blocks) > 0:
 		h.commitNextBlock()
 	case attempt.complete.Tip().Header.Number < attempt.stateOnly.GetMissingHistoryNumber():
@@ -205,6 +167,8 @@ func (h *historyCopier) advance() {
 		h.closeStateOnlyStore()
 	case attempt.countRemainingBlocks() > 0:
 		h.readNextBlocks()
+	case !attempt.complete.FlushTip():
+		h.pauseAttempt(flushPollInterval)
 	default:
 		h.moveSavedBodies()
 	}
@@ -218,7 +182,7 @@ func (c *historyCopy) countRemainingBlocks() int {
 func (h *historyCopier) openCompleteStore(prepare func(context.Context) (*store.Installer, error)) {
 	attempt, options := h.attempt, h.storage.buildOptions("")
 	attempt.phase = replayingBlocks
-	options.OnError = func(err error) { attempt.failure = cmp.Or(attempt.failure, err) }
+	options.OnError = attempt.fail
 	var opened *store.Store
 	h.runStep(func() (err error) {
 		if attempt.installer, err = prepare(attempt.ctx); err != nil {
@@ -279,9 +243,20 @@ func (h *historyCopier) commitNextBlock() {
 		return
 	}
 	h.env.Loop.RecordWork(next.Entry.Header.Weight)
-	attempt.failure, attempt.blocks = attempt.complete.CommitEncoded(&next.Entry, nil, next.Body), attempt.blocks[1:]
-	attempt.isWaiting = true
-	h.env.Loop.Post(h.resumeAttempt)
+	startTime := h.env.Loop.Now()
+	attempt.fail(attempt.complete.CommitEncoded(&next.Entry, nil, next.Body))
+	attempt.blocks, attempt.minRemainingCount = attempt.blocks[1:], min(attempt.minRemainingCount, attempt.countRemainingBlocks())
+	// The replay runs at full speed once the replica is closed, and whenever the shard outruns it.
+	if attempt.phase == switchingStores || attempt.countRemainingBlocks() > attempt.minRemainingCount {
+		h.pauseAttempt(0)
+	} else {
+		h.pauseAttempt(replayPauseFactor * h.env.Loop.Now().Sub(startTime))
+	}
+}
+
+func (h *historyCopier) pauseAttempt(duration time.Duration) {
+	h.attempt.isWaiting = true
+	h.env.Loop.AfterFunc(duration, h.resumeAttempt)
 }
 
 func (h *historyCopier) resumeAttempt() {
@@ -323,7 +298,7 @@ func (h *historyCopier) installCompleteStore() {
 	attempt, complete := h.attempt, h.attempt.complete
 	attempt.complete = nil
 	if !complete.IsLogDurable() {
-		attempt.failure = cmp.Or(attempt.failure, errReplacementNotSynced)
+		attempt.fail(errReplacementNotSynced)
 	}
 	if attempt.failure != nil {
 		h.resumeAttempt()
@@ -331,19 +306,19 @@ func (h *historyCopier) installCompleteStore() {
 	}
 	h.env.Logger.Info("installing the store with the copied history", "number", complete.Tip().Header.Number)
 	h.endAttempt()
-	h.storage.install(attempt.installer)
+	h.storage.install(attempt.installer, complete)
 }
 
-// discardAttempt releases one resource of a failed attempt with each call.
+// discardAttempt releases one resource of a failed attempt with each call. It leaves the files to the next attempt if they are not at fault.
 func (h *historyCopier) discardAttempt() {
 	attempt := h.attempt
 	h.abortDownload(false)
 	switch complete, installer := attempt.complete, attempt.installer; {
-	case h.current != nil: // A chunk is being written.
+	case h.current != nil || attempt.isWaiting: // A chunk is being written, or its file closed.
 	case complete != nil:
 		attempt.complete, attempt.isWaiting = nil, true
 		complete.Close(h.resumeAttempt)
-	case installer != nil:
+	case installer != nil && (attempt.files == nil || !errors.Is(attempt.failure, errStateOnlyStoreClosed) && !disk.IsResourceError(attempt.failure)):
 		attempt.installer, attempt.isWaiting = nil, true
 		h.env.Loop.Go(installer.Abort, h.resumeAttempt)
 	default:

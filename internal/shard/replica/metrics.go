@@ -25,6 +25,7 @@ type Metrics struct {
 	refusedBlocks   prometheus.Counter
 	adoptedBlocks   prometheus.Counter
 	storeCopies     prometheus.Counter
+	copiedBytes     prometheus.Counter
 	damagedStores   prometheus.Counter
 	coldReads       prometheus.Counter
 	failedColdReads prometheus.Counter
@@ -50,6 +51,7 @@ var shardGauges = []struct {
 		return float64(env.getStatus().InboxEnd - env.getStatus().InboxCursor)
 	}},
 	{"missing_copies", "Replicas that are unreachable or lack ordered blocks.", countMissingCopies},
+	{"state_only_copies", "Replicas that store new blocks, but have not yet copied the history.", countStateOnlyCopies},
 }
 
 // NewMetrics registers the metrics with registerer, which may be nil.
@@ -71,6 +73,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		refusedBlocks:   newCounter("refused_blocks_total", "Blocks that provers or orderers refused as invalid."),
 		damagedStores:   newCounter("damaged_stores_total", "Stores that were closed because a check failed."),
 		storeCopies:     newCounter("store_copies_total", "Stores replaced by a copy of a peer's."),
+		copiedBytes:     newCounter("copied_bytes_total", "Bytes of peers' stores that this node has downloaded."),
 		coldReads:       newCounter("cold_reads_total", "Reads that needed the history location."),
 		failedColdReads: newCounter("failed_cold_reads_total", "Reads that the history location has failed."),
 		adoptedBlocks:   newCounter("adopted_blocks_total", "Unordered blocks that this node took over with an epoch."),
@@ -146,6 +149,15 @@ func (r *Replica) updateGauges(summary leader.Summary) {
 func countMissingCopies(env *environment, _ *leader.Summary) (count float64) {
 	for _, voter := range env.voters {
 		if !voter.IsRecent || voter.Status.GetStoreId() == 0 || voter.Status.GetNumber()+maxBodiesPerRequest < uint64(env.getStatus().Number) {
+			count++
+		}
+	}
+	return count
+}
+
+func countStateOnlyCopies(env *environment, _ *leader.Summary) (count float64) {
+	for _, voter := range env.voters {
+		if voter.IsRecent && voter.Status.GetMissingHistoryNumber() > 0 {
 			count++
 		}
 	}

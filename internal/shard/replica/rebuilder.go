@@ -127,7 +127,7 @@ func (r *rebuilder) install() {
 		r.env.Logger.Info("installing the rebuilt store", "number", rebuilt.Tip().Header.Number)
 		r.installer = nil
 		r.timer.Reset()
-		r.storage.install(installer)
+		r.storage.install(installer, nil)
 	})
 }
 

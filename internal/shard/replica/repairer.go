@@ -20,6 +20,8 @@ type repairer struct {
 	env     *environment
 	storage *storage
 
+	// installer has the files of the current download, from its first write on.
+	installer *store.Installer
 	// archivedNumber is a block whose body a peer no longer has.
 	archivedNumber block.Number
 	// isFresh is set from the installation of a copy until the store has caught up.
@@ -119,6 +121,17 @@ func (r *repairer) acceptFileSet(tipNumber block.Number) bool {
 	return isCovered
 }
 
+func (r *repairer) countStagedBytes(int) int64 { return 0 }
+
+func (r *repairer) writeChunk(_ string, chunk *wire.StoreChunk) (skippedCount int, err error) {
+	if r.installer == nil {
+		if r.installer, err = store.NewInstaller(r.env.FS, r.env.Directory); err != nil {
+			return 0, err
+		}
+	}
+	return 0, r.installer.Append(chunk.GetFileName(), chunk.GetData())
+}
+
 func (r *repairer) handleWrittenChunk(tipNumber block.Number, isLast bool) {
 	switch {
 	case r.storage.store != nil && !r.isCoveredBy(tipNumber):
@@ -131,8 +144,10 @@ func (r *repairer) handleWrittenChunk(tipNumber block.Number, isLast bool) {
 	default:
 		r.env.Logger.Info("installing a peer's store", "number", tipNumber)
 		r.markFresh()
-		installer := r.finishDownload()
-		r.storage.close(func() { r.storage.install(installer) })
+		r.finishDownload()
+		installer := r.installer
+		r.installer = nil
+		r.storage.close(func() { r.storage.install(installer, nil) })
 	}
 }
 
@@ -140,7 +155,9 @@ func (r *repairer) markFresh() {
 	r.isFresh, r.copyTicks, r.locationTick = true, r.env.ticks-r.current.startTick, r.env.ticks
 }
 
-func (r *repairer) discardFiles(installer *store.Installer) {
-	r.storage.isChanging = true
-	r.env.Loop.Go(installer.Abort, func() { r.storage.isChanging = false })
+func (r *repairer) handleAbortedDownload(error) {
+	if installer := r.installer; installer != nil {
+		r.installer, r.storage.isChanging = nil, true
+		r.env.Loop.Go(installer.Abort, func() { r.storage.isChanging = false })
+	}
 }

@@ -29,7 +29,7 @@ func TestOnlyASourcesOwnFailureCountsAgainstIt(t *testing.T) {
 	process, disk := scheduler.NewProcess(), scheduler.NewDisk()
 	disk.IsLow = true
 	env := &environment{
-		Options: Options{Loop: process.NewLoop(""), Network: network, FS: disk.Mount(process), CopyWindow: new(chunked.Window), Logger: slog.New(slog.DiscardHandler)},
+		Options: Options{Loop: process.NewLoop(""), Network: network, FS: disk.Mount(process), CopyWindow: new(chunked.Window), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil)},
 		view:    &chain.View{Shards: make([]chain.ShardStatus, 1)},
 		voters:  []peers.Member{{Name: "source", IsConnected: true, Status: &wire.ReplicaStatus{StoreId: 1}}},
 	}

@@ -65,12 +65,14 @@ func (i *snapshotInstaller) isNeeded(snapshot *wire.ShardSnapshot) bool {
 
 // mayAnyPeerSatisfy is false only if each peer is dead or lost, or has an open store that fails predicate.
 func mayAnyPeerSatisfy(env *environment, predicate func(*wire.ReplicaStatus) bool) bool {
-	return slices.ContainsFunc(env.listPeers(), func(member peers.Member) bool {
-		if !member.IsConnected {
-			return !chain.IsAbsent(env.view.Config, member.Name)
-		}
-		return member.Status.GetStoreId() == 0 || predicate(member.Status)
-	})
+	return slices.ContainsFunc(env.listPeers(), func(member peers.Member) bool { return maySatisfy(env, &member, predicate) })
+}
+
+func maySatisfy(env *environment, member *peers.Member, predicate func(*wire.ReplicaStatus) bool) bool {
+	if !member.IsConnected {
+		return !chain.IsAbsent(env.view.Config, member.Name)
+	}
+	return member.Status.GetStoreId() == 0 || predicate(member.Status)
 }
 
 func requestExpiry(env *environment, height uint64) {

@@ -43,7 +43,7 @@ type storage struct {
 	salvager *store.Salvager
 	// isRebuilding means that store is the incomplete replacement of the damaged one.
 	isRebuilding bool
-	// isStagingReserved is set while a historyCopier uses the staging directory, which any other copy or opening would delete.
+	// isStagingReserved is set while a historyCopier uses a staging directory, which any other copy would delete.
 	isStagingReserved bool
 
 	saves        []pendingSave
@@ -58,17 +58,17 @@ type pendingSave struct {
 }
 
 // open runs prepare and then opens the store, both off the loop.
-func (s *storage) open(prepare func() error) { s.openDirectory(s.env.Directory, prepare) }
+func (s *storage) open(prepare func() error) { s.openDirectory(s.env.Directory, prepare, nil) }
 
-// install replaces the closed store's directory, and opens it.
-func (s *storage) install(installer *store.Installer) {
+// install replaces the closed store's directory, and opens it. staged, if not nil, is the closed store that installer's files had.
+func (s *storage) install(installer *store.Installer, staged *store.Store) {
 	s.salvager = nil
-	s.open(installer.Finish)
+	s.openDirectory(s.env.Directory, installer.Finish, staged)
 }
 
 func (s *storage) openForRebuild(directory string) {
 	s.isRebuilding = true
-	s.openDirectory(directory, func() error { return nil })
+	s.openDirectory(directory, func() error { return nil }, nil)
 }
 
 // isInService reports whether the replica has an open store that counts for the shard.
@@ -92,7 +92,7 @@ func (s *storage) buildOptions(directory string) store.Options {
 	}
 }
 
-func (s *storage) openDirectory(directory string, prepare func() error) {
+func (s *storage) openDirectory(directory string, prepare func() error, staged *store.Store) {
 	env, id, options := s.env, s.env.Loop.Random()|1, s.buildOptions(directory)
 	options.OnError = func(err error) { s.handleError(id, err) }
 	var opened *store.Store
@@ -103,7 +103,7 @@ func (s *storage) openDirectory(directory string, prepare func() error) {
 		if err = prepare(); err != nil {
 			return
 		}
-		if opened, err = store.Open(options); isReopening {
+		if opened, err = store.Reopen(options, staged); isReopening {
 			// The outage that closed the store may fail any step of Open. The next Open recovers from that as after a crash.
 			err = disk.WrapReadError(directory, err)
 		}
@@ -175,6 +175,13 @@ func (s *storage) maybeReopen() {
 		fallthrough
 	case disk.IsResourceError(s.damage):
 		s.open(func() error { return nil })
+	}
+}
+
+// recordColdRead counts a read that needed the location. A state-only store fails those without asking it.
+func (s *storage) recordColdRead(err error) {
+	if s.getMissingHistoryNumber() == 0 {
+		s.env.Metrics.recordColdRead(err)
 	}
 }
 

@@ -127,10 +127,13 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 		return
 	}
 	createFileSet := s.storage.store.CreateFileSet
-	if request.GetAcceptsStateOnly() {
+	switch {
+	case request.GetAcceptsStateOnly():
 		createFileSet = s.storage.store.CreateStateFirstFileSet
-	} else if s.storage.getMissingHistoryNumber() > 0 {
+	case s.storage.getMissingHistoryNumber() > 0:
 		return
+	case request.GetIsResumable():
+		createFileSet = s.storage.store.CreateResumableFileSet
 	}
 	current, storeID := &upload{id: s.env.Loop.Random()}, s.storage.id
 	s.uploads.Add(from, request.GetTransferId(), current)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -28,33 +27,29 @@ type FileSet struct {
 
 // CreateFileSet calls done on the loop with a file set of every block committed so far. If the store
 // closes first, done may not be called.
-func (s *Store) CreateFileSet(done func(*FileSet, error)) { s.createFileSet(false, done) }
+func (s *Store) CreateFileSet(done func(*FileSet, error)) {
+	s.createFileSet(func(fileSet *FileSet) error {
+		return s.catalog.visitManifest(func(current *manifest) error {
+			fileSet.pinFiles(current, s.listWrittenFiles())
+			return nil
+		})
+	}, done)
+}
 
-// CreateStateFirstFileSet is CreateFileSet, but gives a state-only store that ends at the snapshot if the history is long or missing.
-func (s *Store) CreateStateFirstFileSet(done func(*FileSet, error)) { s.createFileSet(true, done) }
-
-func (s *Store) createFileSet(acceptsStateOnly bool, done func(*FileSet, error)) {
+// createFileSet runs pin off the loop, once the log is durable.
+func (s *Store) createFileSet(pin func(*FileSet) error, done func(*FileSet, error)) {
 	fileSet := &FileSet{Tip: s.tip, store: s}
 	s.log.sync(func() {
 		if !s.jobs.isStopped() {
-			s.jobs.run(func() error { return fileSet.pinFiles(acceptsStateOnly) }, func() { done(fileSet, nil) })
+			s.jobs.run(func() error { return pin(fileSet) }, func() { done(fileSet, nil) })
 		}
 	})
 }
 
-func (f *FileSet) pinFiles(acceptsStateOnly bool) (err error) {
-	catalog := f.store.catalog
-	catalog.mutex.Lock()
-	defer catalog.mutex.Unlock()
-	catalog.fileSets = append(catalog.fileSets, f)
-	f.manifest = catalog.current
-	files := f.store.listWrittenFiles()
-	if acceptsStateOnly && f.manifest.prefersStateOnlyCopy(f.store.options.Tuning.StateFirstBytes) {
-		f.manifest, f.Tip, err = f.manifest.removeHistory()
-		files = f.manifest.listFiles(0)
-	}
-	f.Files = append([]File{{Name: manifestName, Size: int64(len(f.manifest.encode()))}}, files...)
-	return cmp.Or(err, catalog.writeErr)
+// pinFiles requires the catalog's mutex. files are those of listed.
+func (f *FileSet) pinFiles(listed *manifest, files []File) {
+	f.manifest, f.Files = *listed, append([]File{{Name: manifestName, Size: int64(len(listed.encode()))}}, files...)
+	f.store.catalog.fileSets = append(f.store.catalog.fileSets, f)
 }
 
 // findFile returns the index of name in Files, or -1.

@@ -32,10 +32,10 @@ type Installer struct {
 	isCopyVerified bool
 }
 
-// NewInstaller starts an empty copy that is to replace directory.
+// NewInstaller starts an empty copy that is to replace directory, and deletes any other.
 func NewInstaller(fs vfs.FS, directory string) (*Installer, error) {
 	installer := &Installer{fs: fs, directory: directory, staging: directory + stagingSuffix, isVerified: map[string]bool{}}
-	if err := removeDirectory(fs, installer.staging); err != nil {
+	if err := errors.Join(removeDirectory(fs, installer.staging), removeDirectory(fs, directory+historySuffix)); err != nil {
 		return nil, err
 	}
 	return installer, disk.CreateDirectory(fs, installer.staging)
@@ -162,7 +162,7 @@ func completeInstallation(fs vfs.FS, directory string) error {
 
 // Remove deletes a closed store, if it exists. After a crash the store is either intact or gone.
 func Remove(fs vfs.FS, directory string) error {
-	if err := completeInstallation(fs, directory); err != nil {
+	if err := errors.Join(completeInstallation(fs, directory), removeDirectory(fs, directory+historySuffix)); err != nil {
 		return err
 	}
 	return removeAtomically(fs, directory)

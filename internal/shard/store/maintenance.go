@@ -45,9 +45,12 @@ func (s *Store) drawThreshold(average int) int {
 
 func (s *Store) drawFlushThreshold() int { return s.drawThreshold(s.options.Tuning.MemtableEntries) }
 
-func (s *Store) drawSnapshotThreshold() int {
+func (s *Store) drawSnapshotThreshold() int { return s.drawThreshold(s.getSnapshotInterval()) }
+
+// getSnapshotInterval returns the average number of index entries between two snapshots.
+func (s *Store) getSnapshotInterval() int {
 	defaultEntries := max(minSnapshotEntries, snapshotEntriesPerAccount*int(s.state.ListAssets().CountAccounts()))
-	return s.drawThreshold(cmp.Or(s.options.Tuning.SnapshotEntries, defaultEntries))
+	return cmp.Or(s.options.Tuning.SnapshotEntries, defaultEntries)
 }
 
 // countIndexedEntries returns the size of all that was ever flushed, in the unit of the Tuning thresholds.

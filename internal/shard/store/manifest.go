@@ -32,7 +32,7 @@ const (
 )
 
 // fileNamePattern matches the name of every file that a store writes. A store neither reads nor deletes any other entry of its directory.
-var fileNamePattern = regexp.MustCompile(`^(MANIFEST(\.tmp)?|\d{8,}\.log|state-\d+\.snapshot|[a-z]+(-\d+){2,3}(\.\d+)?\.run)$`)
+var fileNamePattern = regexp.MustCompile(`^(MANIFEST(\.tmp)?|COPY\.tmp|\d{8,}\.log|state-\d+\.snapshot|[a-z]+(-\d+){2,3}(\.\d+)?\.run)$`)
 
 // manifest lists the files of a store. Any other file that matches fileNamePattern is garbage.
 type manifest struct {
@@ -53,6 +53,10 @@ type manifest struct {
 	TrimmedEntries int `json:",omitempty"`
 	// ReplayFrom is at or before the body and the commit record of every block after IndexedNumber.
 	ReplayFrom logPosition
+	// FileSetIDs identify the newest resumable file sets of this store, and of the stores that it was copied from: see resumable_copy.go.
+	FileSetIDs []uint64 `json:",omitempty"`
+	// CopySource is the peer that has sent the last of those. Only its staged copy has it, until a store changes that.
+	CopySource string `json:",omitempty"`
 }
 
 type segmentInfo struct {
@@ -134,6 +138,22 @@ func readManifest(fs vfs.FS, directory string) (manifest, error) {
 	return decodeManifest(data)
 }
 
+// writeManifest replaces the directory's manifest atomically, after all earlier changes of its entries are durable.
+func writeManifest(fs vfs.FS, directory string, next *manifest) error {
+	temporaryPath := fs.PathJoin(directory, temporaryManifestName)
+	err := disk.WriteFile(fs, temporaryPath, func(writer io.Writer) error {
+		_, err := writer.Write(next.encode())
+		return err
+	})
+	if err == nil {
+		err = disk.SyncDirectory(fs, directory)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.Rename(fs, temporaryPath, fs.PathJoin(directory, manifestName))
+}
+
 // catalog serializes the background jobs' changes to the manifest. Its methods block, so the loop never
 // calls them.
 type catalog struct {
@@ -159,6 +179,16 @@ func (c *catalog) getManifest() manifest {
 	return c.current
 }
 
+// visitManifest calls visit under the mutex, unless a change has failed.
+func (c *catalog) visitManifest(visit func(*manifest) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeErr != nil {
+		return c.writeErr
+	}
+	return visit(&c.current)
+}
+
 // updateManifest applies change durably, and deletes the files that the manifest no longer lists. The
 // content of the files that change adds must be synced.
 func (c *catalog) updateManifest(change func(*manifest)) error {
@@ -168,19 +198,9 @@ func (c *catalog) updateManifest(change func(*manifest)) error {
 		return c.writeErr
 	}
 	next := c.current
-	next.Version = formatVersion
+	next.Version, next.CopySource = formatVersion, ""
 	change(&next)
-	err := disk.WriteFile(c.fs, c.getPath(temporaryManifestName), func(writer io.Writer) error {
-		_, err := writer.Write(next.encode())
-		return err
-	})
-	if err == nil {
-		err = disk.SyncDirectory(c.fs, c.directory) // The new files must not be less durable than the manifest.
-	}
-	if err == nil {
-		err = disk.Rename(c.fs, c.getPath(temporaryManifestName), c.getPath(manifestName))
-	}
-	if err != nil {
+	if err := writeManifest(c.fs, c.directory, &next); err != nil {
 		c.writeErr = err
 		return err
 	}

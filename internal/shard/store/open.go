@@ -17,13 +17,19 @@ const firstSegmentID = 1
 // Open opens or creates a store. It blocks for a time that depends on the size of the state, but not on
 // the length of the history. When it returns, the state and the indexes cover every block up to Tip, and
 // all that the store reports is durable.
-func Open(options Options) (*Store, error) {
+func Open(options Options) (*Store, error) { return Reopen(options, nil) }
+
+// Reopen is Open for the files of closed, which may have moved, and takes over its state if the tables cover that. closed may be nil.
+func Reopen(options Options, closed *Store) (*Store, error) {
 	options.setDefaults()
 	s := &Store{content: &content{options: options, saved: map[block.Hash]savedBody{}}}
+	if closed != nil {
+		s.state, s.tip = closed.state, closed.tip
+	}
 	s.jobs = newJobGroup(&s.options)
 	s.catalog = &catalog{fs: options.FS, directory: options.Directory}
 	s.log = newBlockLog(s.catalog, s.jobs)
-	for _, step := range []func() error{s.loadManifest, s.openTrees, s.loadIndexedState, s.replayLog} {
+	for _, step := range []func() error{s.loadManifest, s.removeNeedlessHistoryCopy, s.openTrees, s.loadIndexedState, s.replayLog} {
 		if err := step(); err != nil {
 			s.log.replaceFile(nil, 0)
 			return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
@@ -126,7 +132,9 @@ func (s *Store) loadIndexedState() (err error) {
 		}
 		snapshot.Entry = entry.AppendEncoding(nil)
 	}
-	s.state, s.tip, err = s.rebuildState(current.Snapshot, current.IndexedNumber)
+	if s.state == nil || s.tip.Header.Number != current.IndexedNumber {
+		s.state, s.tip, err = s.rebuildState(current.Snapshot, current.IndexedNumber)
+	}
 	s.flush.indexedNumber = current.IndexedNumber
 	s.snapshot.entryCount = current.countIndexedEntries() - current.Snapshot.IndexedEntries
 	return err

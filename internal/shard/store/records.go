@@ -155,7 +155,7 @@ func (s *Store) findRecords(keys []block.Key, visit func(keyIndex int, record Re
 
 // prefetchRecords is PrefetchBlocks for the first records of each fingerprint.
 func (s *Store) prefetchRecords(fingerprints []uint64) {
-	if s.ctx == nil {
+	if s.ctx == nil || s.GetMissingHistoryNumber() > 0 {
 		return
 	}
 	var entries []index.Entry

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"math"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
@@ -13,8 +15,69 @@ import (
 //
 // The store never gains that history. Its owner replaces it with a complete one. See journal/state-first-copies.md.
 
-// defaultStateFirstBytes of history take about 10 s to copy.
-const defaultStateFirstBytes = 1 << 30
+const (
+	// defaultStateFirstBytes of history take about 1 s to copy.
+	defaultStateFirstBytes = 128 << 20
+	// A snapshot is stale after one part in staleSnapshotDivisor of the average interval. A new one then costs less than the replay.
+	staleSnapshotDivisor = 8
+	// maxSnapshotWait is below the time for which a recipient waits for its first chunk.
+	maxSnapshotWait      = 8 * time.Second
+	snapshotPollInterval = 50 * time.Millisecond
+)
+
+// CreateStateFirstFileSet is CreateFileSet, but gives a state-only store that ends at the snapshot if the history is long or missing.
+// It first replaces a stale snapshot.
+func (s *Store) CreateStateFirstFileSet(done func(*FileSet, error)) {
+	isStale := s.snapshot.entryCount >= s.getSnapshotInterval()/staleSnapshotDivisor
+	if isStale && s.snapshot.phase == snapshotIdle {
+		s.forceSnapshot()
+	}
+	deadline := s.options.Loop.Now().Add(maxSnapshotWait)
+	var poll func()
+	poll = func() {
+		isPending := s.snapshot.phase != snapshotIdle || s.snapshot.threshold == 0 && s.snapshot.entryCount > 0
+		switch {
+		case s.jobs.isStopped():
+		case isPending && s.options.Loop.Now().Before(deadline):
+			s.options.Loop.AfterFunc(snapshotPollInterval, poll)
+		default:
+			s.createFileSet((*FileSet).pinStateFirst, done)
+		}
+	}
+	poll()
+}
+
+func (f *FileSet) pinStateFirst() error {
+	s := f.store
+	return s.catalog.visitManifest(func(current *manifest) error {
+		if !current.prefersStateOnlyCopy(s.options.Tuning.StateFirstBytes) {
+			f.pinFiles(current, s.listWrittenFiles())
+			return nil
+		}
+		stateOnly, tip, err := current.removeHistory()
+		f.Tip = tip
+		f.pinFiles(&stateOnly, stateOnly.listFiles(0))
+		return err
+	})
+}
+
+// FlushTip starts to write the memtables, and reports whether the tables cover the tip. Reopen then loads no snapshot.
+func (s *Store) FlushTip() (isFlushed bool) {
+	if s.flush.indexedNumber == s.tip.Header.Number {
+		return true
+	}
+	s.flush.threshold = 0
+	s.maybeStartFlush()
+	return false
+}
+
+// removeNeedlessHistoryCopy leaves the directory of a HistoryInstaller only beside a state-only store.
+func (s *Store) removeNeedlessHistoryCopy() error {
+	if s.catalog.current.Cold.getMissingNumber() > 0 {
+		return nil
+	}
+	return removeDirectory(s.options.FS, s.options.Directory+historySuffix)
+}
 
 // GetMissingHistoryNumber returns the newest block that a state-only store lacks, and 0 for any other store.
 func (s *Store) GetMissingHistoryNumber() block.Number { return s.cold.Load().getMissingNumber() }
@@ -34,9 +97,10 @@ func (c *coldInfo) getMissingNumber() block.Number {
 	return 0
 }
 
-// prefersStateOnlyCopy reports whether a recipient that accepts a state-only copy should get one.
+// prefersStateOnlyCopy reports whether a recipient that accepts a state-only copy should get one. The state is then copied twice,
+// so the history must be larger than that.
 func (m *manifest) prefersStateOnlyCopy(minHistoryBytes int64) bool {
-	historyBytes := -m.Snapshot.Size
+	historyBytes, minHistoryBytes := -m.Snapshot.Size, cmp.Or(minHistoryBytes, max(defaultStateFirstBytes, m.Snapshot.Size))
 	for _, file := range m.listFiles(0) {
 		historyBytes += file.Size
 	}

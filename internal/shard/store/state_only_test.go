@@ -102,6 +102,7 @@ func TestStateOnlyStoreAnswersRightlyOrIsUnavailable(t *testing.T) {
 		},
 	} {
 		source := prepareSource(newHistory(t, 1, 60, 8))
+		source.store.options.Tuning.SnapshotEntries = 1 << 30
 		source.commitThrough(45)
 		f := source.copyStateFirst(40)
 		f.verifyStateOnlyStore()
@@ -118,8 +119,48 @@ func TestStateOnlyStoreAnswersRightlyOrIsUnavailable(t *testing.T) {
 func TestShortHistoryIsCopiedWithTheState(t *testing.T) {
 	t.Parallel()
 	source := newSourceAt(t, newHistory(t, 1, 30, 8), 20)
-	source.store.options.Tuning.StateFirstBytes = defaultStateFirstBytes
+	source.store.options.Tuning.StateFirstBytes = 0
 	source.copyStateFirst(0).finishAndVerify()
+}
+
+func TestStaleSnapshotIsReplacedBeforeAStateFirstCopy(t *testing.T) {
+	t.Parallel()
+	source := newSourceAt(t, newHistory(t, 1, 30, 8), 10)
+	source.store.snapshot.threshold = 1 << 30
+	source.commitThrough(30)
+	source.copyStateFirst(30).verifyStateOnlyStore()
+}
+
+func TestStateFirstThresholdGrowsWithTheState(t *testing.T) {
+	for _, test := range []struct {
+		stateMiB, historyMiB int64
+		expected             bool
+	}{{1, 100, false}, {1, 200, true}, {250, 200, false}, {250, 300, true}} {
+		listed := manifest{Snapshot: snapshotInfo{Number: 1, Size: test.stateMiB << 20}, SealedSegments: []segmentInfo{{Size: test.historyMiB << 20}}}
+		if actual := listed.prefersStateOnlyCopy(0); actual != test.expected {
+			t.Errorf("%+v: prefersStateOnlyCopy is %t", test, actual)
+		}
+	}
+}
+
+func TestReopenTakesOverOnlyAnIndexedState(t *testing.T) {
+	t.Parallel()
+	for _, isFlushed := range []bool{false, true} {
+		f := newSourceAt(t, newHistory(t, 1, 30, 8), 10)
+		f.store.flush.threshold = 1 << 30
+		f.commitThrough(20)
+		if isFlushed {
+			f.scheduler.RunUntil(time.Minute, f.store.FlushTip)
+		}
+		closed := f.store
+		f.waitFor(closed.Close)
+		var err error
+		f.store, err = Reopen(f.getOptions(), closed)
+		if requireNoError(t, err); (f.store.state == closed.state) != isFlushed {
+			t.Errorf("with isFlushed %t, the store has taken over the state: %t", isFlushed, !isFlushed)
+		}
+		f.finishAndVerify()
+	}
 }
 
 func TestStateOnlyStoreCountsNoMissingRefundAsZero(t *testing.T) {

@@ -74,7 +74,7 @@ type Tuning struct {
 	SnapshotEntries int
 	// ChunkBytes is the size of one read of an index in the location.
 	ChunkBytes int
-	// StateFirstBytes is the size of the history from which a new replica gets the state first.
+	// StateFirstBytes is the size of the history from which a new replica gets the state first. The default grows with the state.
 	StateFirstBytes int64
 	// ScrubBytesPerSecond limits the reads of the background verification of all files.
 	ScrubBytesPerSecond int
@@ -169,6 +169,5 @@ func (o *Options) setDefaults() {
 		o.Tuning.MemtableEntries, o.Tuning.MemtableGrowth = defaultMemtableEntries, cmp.Or(o.Tuning.MemtableGrowth, defaultMemtableGrowth)
 	}
 	o.Tuning.ScrubBytesPerSecond = cmp.Or(o.Tuning.ScrubBytesPerSecond, defaultNodeScrubRate/o.ShardCount)
-	o.Tuning.StateFirstBytes = cmp.Or(o.Tuning.StateFirstBytes, defaultStateFirstBytes)
 	o.Tuning.ScrubInterval = cmp.Or(o.Tuning.ScrubInterval, defaultScrubInterval)
 }
