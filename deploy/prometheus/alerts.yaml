@@ -85,6 +85,15 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has a replica that is unreachable or behind."
           runbook: docs/runbook.md#pollardmissingcopies
+      - alert: PollardHistoryIncomplete
+        expr: >-
+          max by (shard) (pollard_shard_state_only_copies) > 1
+          or max by (shard) (pollard_shard_state_only_copies) > 0 and max by (shard) (pollard_shard_state_only_copies offset 12h) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has several replicas without its history, or one for 12 hours."
+          runbook: docs/runbook.md#pollardhistoryincomplete
       - alert: PollardDiskDamaged
         expr: increase(pollard_orderer_resets_total[1h]) > 0 or increase(pollard_shard_damaged_stores_total[1h]) > 0
         labels: {severity: warning}

@@ -102,6 +102,8 @@ tests:
       - {series: 'pollard_shard_refusals_total{instance="node-1", reason="inbox_full"}', values: 0+600x20}
       - {series: 'pollard_shard_inbox_lag{instance="node-1", shard="0"}', values: 70000x20}
       - {series: 'pollard_shard_missing_copies{instance="node-1", shard="0"}', values: 1x20}
+      - {series: 'pollard_shard_state_only_copies{instance="node-1", shard="0"}', values: 2x20}
+      - {series: 'pollard_shard_state_only_copies{instance="node-1", shard="1"}', values: 1x20}
       - {series: 'pollard_orderer_resets_total{instance="orderer-1"}', values: 0 1x19}
       - {series: 'pollard_shard_damaged_stores_total{instance="node-1"}', values: 0 1x19}
       - {series: 'pollard_disk_free_bytes{instance="node-1"}', values: 10x20}
@@ -130,6 +132,7 @@ tests:
           - {labels: '{alertname="PollardTransfersRefused", severity="warning"}', value: 1}
           - {labels: '{alertname="PollardInboxLag", severity="warning"}', value: 1}
           - {labels: '{alertname="PollardMissingCopies", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardHistoryIncomplete", severity="warning"}', value: 1}
           - {labels: '{alertname="PollardDiskDamaged", severity="warning"}', value: 2}
           - {labels: '{alertname="PollardDiskFilling", severity="warning"}', value: 2}
           - {labels: '{alertname="PollardSlowDisk", severity="warning"}', value: 1}
