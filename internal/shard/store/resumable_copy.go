@@ -134,7 +134,7 @@ func (i *HistoryInstaller) EndFile(source string, fileIndex int) error {
 	if err != nil {
 		return fmt.Errorf("verify the copy of %s: %w", file.Name, err)
 	}
-	if err := i.fs.Rename(i.getPath(partialFileName), i.getPath(file.Name)); err != nil {
+	if err := disk.Rename(i.fs, i.getPath(partialFileName), i.getPath(file.Name)); err != nil {
 		return err
 	}
 	i.isStaged[file.Name] = true

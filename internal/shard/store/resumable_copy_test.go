@@ -70,7 +70,7 @@ func TestHistoryCopyContinuesOnlyFromADescendantOfItsFileSet(t *testing.T) {
 		f := newFixture(t, h, 2)
 		_, staged, err := f.downloadHistory(first, len(first.Files)-1)
 		requireNoError(t, err)
-		f.crashProcess(false)
+		f.crashProcess(true)
 		if copied := f.finishHistory(test.createFileSet()); slices.Contains(copied, staged[2]) == test.isDescendant {
 			t.Errorf("after the files %v, %s has supplied %v", staged, test.name, copied)
 		}
