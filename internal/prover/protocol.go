@@ -2,9 +2,9 @@
 // and each prover process a worker.Server; there is no central scheduler.
 //
 // Provers pull their jobs. A dispatcher queues a small demand at a few provers, and at more as they turn
-// out to be busy. A prover offers each worker to the node with the oldest waiting block, one round trip before it is free.
-// Only then does that node choose the job's blocks, so that the proof covers all that have accumulated. Every message
-// expires or is repeated: losing one costs time only.
+// out to be busy. A prover offers each worker to the node with the oldest waiting block, so early that the job arrives when
+// the worker is free. Only then does that node choose the job's blocks, so that the proof covers all that have accumulated.
+// Every message expires or is repeated: losing one costs time only.
 //
 // A job is named by its header hashes and belongs to no node. Nodes subscribe to it and get its intermediate values
 // and its result. Its work therefore survives the loss of the prover (the node sends the values to another one), of the

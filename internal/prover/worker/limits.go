@@ -14,6 +14,10 @@ const (
 	leaseTimeout = (2*prover.IdlePollTicks + 10) * prover.TickInterval
 	// speedTimeConstant smooths the speeds that a prover reports.
 	speedTimeConstant = 60 * time.Millisecond
+	// A job's transfer counts from minTransferTime on, and up to maxTransferTime. Its average spans about transferTimeSamples jobs.
+	minTransferTime     = 5 * time.Millisecond
+	maxTransferTime     = prover.OfferTimeout
+	transferTimeSamples = 8
 	// maxDemandAge caps the age that a node claims for a block.
 	maxDemandAge = 24 * time.Hour
 )

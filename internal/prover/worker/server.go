@@ -55,6 +55,8 @@ type Server struct {
 	iterations uint64
 	// progressTime is the time of the last sample of any job, or else the end of the last idle period.
 	progressTime time.Time
+	// transferTime is the moving average of the time, beyond a round trip, that a node takes to seal, hash and send a job.
+	transferTime time.Duration
 	// drain is nil until Drain.
 	drain     *drain
 	isTicking bool
@@ -110,6 +112,7 @@ func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
 }
 
 func (s *Server) handleJob(node string, request *wire.ProofJob) {
+	s.recordDelivery(node, s.options.Loop.Now())
 	s.queue.releaseOffer(node)
 	if job := s.findJob(request.GetId()); job != nil {
 		s.renewLease(job, node)
