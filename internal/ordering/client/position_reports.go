@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -26,7 +27,7 @@ func (c *Client) needsPositionReport(heartbeat, previous *wire.OrdererHeartbeat)
 
 // reportToSilentOrderers reaches those that do not know this node, because their disks predate its addition.
 func (c *Client) reportToSilentOrderers() {
-	if c.leaderlessTicks%silentReportTicks != 0 {
+	if c.health.leaderlessTicks%silentReportTicks != 0 {
 		return
 	}
 	for _, member := range c.routes.orderers {
@@ -41,9 +42,43 @@ func (c *Client) reportToSilentOrderers() {
 func (c *Client) reportFork(cause error) {
 	err := fmt.Errorf("the orderers' chain differs from the one that %s has followed: %w", c.options.Name, cause)
 	c.logger.Error("reporting a fork to the orderers", "error", err)
-	c.hasFoundFork = true
+	c.phase = phaseForked
 	for _, member := range c.routes.orderers {
 		c.handleRecoveryRequest(member, nil)
 	}
 	c.loop.AfterFunc(forkReportDuration, func() { c.loop.Fail(err) })
+}
+
+// handleRecoveryRequest reports the newest position that this node may have exposed. The reply leaves
+// once the request's fence is durable.
+func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRequest) {
+	c.answerRecoveryRequest(request, func(reply *wire.RecoveryReply) { c.network.Send(sender.name, reply) })
+}
+
+// ReportPosition raises the fence to fenceTerm, and calls done with what a recovering orderer would learn. A slow disk may drop the call.
+func (c *Client) ReportPosition(fenceTerm uint64, done func(*wire.RecoveryReply)) {
+	c.loop.Post(func() {
+		c.answerRecoveryRequest(&wire.RecoveryRequest{FenceTerm: fenceTerm, ConfigVersion: math.MaxUint64}, done)
+	})
+}
+
+func (c *Client) answerRecoveryRequest(request *wire.RecoveryRequest, sendReply func(*wire.RecoveryReply)) {
+	if c.positions.isBacklogFull() {
+		return
+	}
+	c.positions.raiseRecord(positionRecord{fenceTerm: request.GetFenceTerm(), reservedTerm: request.GetReservedTerm()})
+	c.positions.raiseIncarnationNumbers(request.GetIncarnationNumbers())
+	record := c.positions.record
+	reply := &wire.RecoveryReply{
+		Incarnation: request.GetIncarnation(), Round: request.GetRound(), SenderIncarnation: c.options.Incarnation,
+		Term: record.fenceTerm, ReservedTerm: record.reservedTerm, Position: record.position, IsConfirmed: c.stream.view != nil,
+		Exposed: record.encodeExposed(), RequestSendTime: request.GetSendTime(), IncarnationNumbers: record.encodeIncarnationNumbers(len(c.routes.orderers)),
+	}
+	if view := c.stream.view; request != nil && view != nil && view.Config.GetVersion() > request.GetConfigVersion() {
+		reply.Config = view.Config
+	}
+	c.positions.runWhenDurable(func() {
+		reply.LedgerTime, reply.MaxLag = uint64(c.clock.sample.Load().Extrapolate(c.loop.Now())), uint64(c.getOrdererLag().Microseconds())
+		sendReply(reply)
+	})
 }

@@ -203,7 +203,8 @@ func (c *Client) handleChainReply(sender *orderer, reply *wire.ChainReply) {
 	switch refusal := pending.checkPage(sender, reply); {
 	case refusal == nil:
 		pending.cancelRetry()
-		if delete(c.queries, reply.GetRequestId()); len(c.queries) == 0 {
+		delete(c.queries, reply.GetRequestId())
+		if len(c.queries) == 0 {
 			c.catchUpTimer.Reset()
 		}
 		pending.done(reply, nil)

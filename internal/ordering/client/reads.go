@@ -29,8 +29,6 @@ const (
 
 var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height for %v or longer", ErrUnavailable, requestTimeout)
 
-type clockReading struct{ monotonicTime, wallTime time.Time }
-
 type read struct {
 	startTime, startWallTime time.Time
 	// A round serves the read if its request ID is above previousRequestID.
@@ -236,8 +234,8 @@ func (c *Client) completeReads() {
 	c.reads.confirmed = slices.DeleteFunc(c.reads.confirmed, func(pending read) bool {
 		isExposed := pending.index <= c.stream.exposedIndex && c.View() != nil
 		if isExposed {
-			if pending.startTime.After(c.confirmedAt.Load().monotonicTime) {
-				c.confirmedAt.Store(&clockReading{pending.startTime, pending.startWallTime})
+			if pending.startTime.After(c.health.confirmedAt.Load().monotonicTime) {
+				c.health.confirmedAt.Store(&clockReading{pending.startTime, pending.startWallTime})
 			}
 			c.reads.pacer.FinishCall()
 			pending.done(c.View().Height, nil)

@@ -97,7 +97,8 @@ func (c *Client) checkStreamProgress() {
 	} else if s.view != nil {
 		s.unacknowledgedTicks++
 	}
-	if s.waitTicks++; !isWaiting {
+	s.waitTicks++
+	if !isWaiting {
 		s.waitTicks = 0
 	}
 	s.ticksSinceAcknowledged++
@@ -143,7 +144,7 @@ func (c *Client) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) 
 	s.earlyUpdates = append(s.earlyUpdates, update)
 	for {
 		next := slices.IndexFunc(s.earlyUpdates, func(early *wire.StreamUpdate) bool { return early.GetPreviousIndex() <= s.index })
-		if next < 0 || c.hasFoundFork {
+		if next < 0 || c.phase == phaseForked {
 			break
 		}
 		update = s.earlyUpdates[next]
@@ -166,7 +167,8 @@ func (c *Client) acceptUpdate(update *wire.StreamUpdate) error {
 		if err := c.acceptEntries(update, s.snapshot.Message.GetPosition().GetIndex()); err != nil {
 			return err
 		}
-		if c.installSnapshot(); c.hasFoundFork {
+		c.installSnapshot()
+		if c.phase == phaseForked {
 			return nil
 		}
 	}
@@ -238,7 +240,7 @@ func (c *Client) exposeUpdate(update Update, index uint64, spans wire.LeaderSpan
 	c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash, index, incarnation}})
 	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
 	c.positions.runWhenDurable(func() {
-		if c.hasFoundFork {
+		if c.phase == phaseForked {
 			return // This may be the first part of the invalid update.
 		}
 		s.exposedIndex = index
@@ -281,7 +283,8 @@ func (c *Client) maybeStartDownload() {
 			s.source, s.download = c.routes.chooseSource(source, false), nil
 			return
 		}
-		if s.snapshot = &result; s.view == nil || result.Message.GetPosition().GetIndex() == s.index {
+		s.snapshot = &result
+		if s.view == nil || result.Message.GetPosition().GetIndex() == s.index {
 			c.installSnapshot()
 		}
 		c.openStream(source)

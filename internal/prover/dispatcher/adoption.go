@@ -37,7 +37,7 @@ func (d *Dispatcher) Adopt(shard block.ShardID, headerHashes []block.Hash) {
 	d.postChange(func() {
 		var maxRoundTrip time.Duration
 		for _, asked := range d.provers {
-			if asked.isReachable && asked.config.ServesShard(uint32(shard)) {
+			if asked.isReachable() && asked.config.ServesShard(uint32(shard)) {
 				d.options.Network.Send(asked.config.GetName(), request)
 				if !d.isAnswerLate(asked, silenceTicks) {
 					added.unanswered, maxRoundTrip = append(added.unanswered, asked), max(maxRoundTrip, asked.link.roundTrip.Get())
@@ -108,7 +108,7 @@ func (d *Dispatcher) addBlock(queued *queuedBlock) {
 	}
 	index := slices.Index(a.hashes, queued.hash)
 	if index >= 0 {
-		queued.isAdopting, a.blocks, a.enqueueTick = true, append(a.blocks, queued), d.ticks
+		queued.wait, a.blocks, a.enqueueTick = waitForAdoption, append(a.blocks, queued), d.ticks
 	}
 	a.isEnqueued = index < 0 || index == len(a.hashes)-1
 	d.endAdoptions()
@@ -118,7 +118,7 @@ func (d *Dispatcher) addBlock(queued *queuedBlock) {
 func (d *Dispatcher) endAdoptions() {
 	for _, a := range slices.Clone(d.adoptions) {
 		isEnqueued := a.isEnqueued || len(a.blocks) > 0 && d.ticks-a.enqueueTick >= enqueueTimeoutTicks
-		isAnswered := d.ticks >= a.deadlineTick || !slices.ContainsFunc(a.unanswered, func(asked *remoteProver) bool { return asked.isReachable })
+		isAnswered := d.ticks >= a.deadlineTick || !slices.ContainsFunc(a.unanswered, func(asked *remoteProver) bool { return asked.isReachable() })
 		if isEnqueued && isAnswered {
 			d.adoptions = slices.DeleteFunc(d.adoptions, func(other *adoption) bool { return other == a })
 			d.attachBlocks(a)
@@ -128,7 +128,7 @@ func (d *Dispatcher) endAdoptions() {
 
 func (d *Dispatcher) attachBlocks(a *adoption) {
 	for _, queued := range a.blocks {
-		queued.isAdopting = false
+		queued.wait = waitNone
 	}
 	for rest := a.blocks; len(rest) > 0; {
 		found, count := d.selectFoundJob(rest)

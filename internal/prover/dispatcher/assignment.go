@@ -32,9 +32,9 @@ func (d *Dispatcher) shouldWaitForOpenBlock(blocks run, laterRuns []run) bool {
 
 // waitForOpenBlock assigns the run that starts with first once the shard has sealed its open block, or after sealTimeout.
 func (d *Dispatcher) waitForOpenBlock(prover *remoteProver, first *queuedBlock) {
-	first.isReserved = true
+	first.wait = waitForSeal
 	assign := sync.OnceFunc(func() {
-		first.isReserved = false
+		first.wait = waitNone
 		// The shard may have been cancelled or the prover removed meanwhile.
 		runs := d.listWaitingRuns()
 		if index := slices.IndexFunc(runs, func(blocks run) bool { return blocks[0] == first && canProve(prover, blocks) }); index >= 0 {
@@ -65,7 +65,7 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 // canProve reports whether prover takes jobs, serves the shard, and has neither started nor refused the run.
 func canProve(prover *remoteProver, blocks run) bool {
 	job := blocks[0].job
-	return prover.isReachable && !prover.isStopping && prover.config.ServesShard(uint32(blocks[0].header.Shard)) &&
+	return prover.isReachable() && !prover.isStopping && prover.config.ServesShard(uint32(blocks[0].header.Shard)) &&
 		(job == nil || job.findAttempt(prover) == nil && !slices.Contains(job.refusers, prover))
 }
 
@@ -149,11 +149,11 @@ func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declin
 	for _, openTime := range demand {
 		message.AgeMicros = append(message.AgeMicros, uint64(now.Sub(openTime).Microseconds()))
 	}
-	if !prover.isAwaited {
-		prover.isAwaited, prover.awaitTick = true, d.ticks
+	if prover.awaitTick == nil {
+		prover.awaitTick = new(d.ticks)
 	}
 	pollTicks := idlePollTicks
-	if len(demand) > 0 || !prover.isReachable {
+	if len(demand) > 0 || !prover.isReachable() {
 		pollTicks = demandPollTicks
 	}
 	prover.demand, prover.nextPollTick = demand, d.ticks+pollTicks

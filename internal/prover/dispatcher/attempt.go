@@ -8,40 +8,58 @@ import (
 	"github.com/pollard-pay/pollard/internal/prover"
 )
 
-// attempt is a job on one prover.
+// attemptPhase is where the prover's reports place an attempt.
+type attemptPhase uint8
+
+const (
+	// attemptSent has had no report. No attempt returns to it.
+	attemptSent attemptPhase = iota
+	// attemptQueued waits for a worker of the prover.
+	attemptQueued
+	attemptRunning
+)
+
+// attemptSpeed compares an attempt with what other provers could do.
+type attemptSpeed uint8
+
+const (
+	speedNormal attemptSpeed = iota
+	// speedLate moves the job if a faster prover has a free worker. Each report decides between it and speedNormal.
+	speedLate
+	// speedLagging duplicates the job, since another prover would finish notably sooner. Only ticks begin and end it.
+	speedLagging
+)
+
+// attempt is a job on one prover. Fields named after ticks hold values of Dispatcher.ticks.
 type attempt struct {
 	prover   *remoteProver
+	phase    attemptPhase
+	speed    attemptSpeed
 	sendTime time.Time
-	// reportTick is the time of the last report that listed the job, or else of sending it.
-	reportTick int
-	// isStarted is set by the first report, which came at startTick.
-	isStarted bool
-	startTick int
-	fraction  float64
+	// reportTick is the time of the last report that listed the job, or else of sending it. The reports have come without a
+	// timeout since startTick, which is unset in attemptSent. Invariant: startTick <= reportTick.
+	reportTick, startTick int
+	fraction              float64
 	// iterationsPerSecond is the speed of the attempt's own worker, or 0.
 	iterationsPerSecond uint64
-	// hasGap means that the last report's log did not continue the job's.
+	// hasGap means that the last report's log did not continue the job's, and that no resend has been requested since.
 	hasGap bool
-	// isOverdue means that the reports have stopped.
-	isOverdue bool
-	// isQueued means that the job waits for a worker of the prover.
-	isQueued bool
-	// A milestone is the first report, each further 1/slowRatio of the proof, and the result. isStalled means that the
-	// next one is overdue, so neither a report nor a trickle of progress keeps a job on one prover.
+
+	// A milestone is the first report, each further 1/slowRatio of the proof, and the result.
 	milestoneTick     int
 	milestoneFraction float64
-	isStalled         bool
-	// isLagging means that another prover would finish notably sooner.
-	isLagging bool
-	// isLate means that the job should move if a faster prover has a free worker.
-	isLate bool
+	// Two timeouts run independently. isOverdue lasts until the next report, and isStalled until the next milestone, so
+	// neither a report nor a trickle of progress keeps a job on one prover. attemptSent is never stalled.
+	isOverdue, isStalled bool
 }
+
+func (a *attempt) isDelivered() bool { return a.phase != attemptSent }
 
 // recordProgress ignores an unknown job: it may belong to the shard's next leader, and otherwise its lease ends.
 func (d *Dispatcher) recordProgress(sender *remoteProver, update *wire.ProofProgress) {
 	job := d.findJob(update.GetJobId())
 	if job == nil {
-		sender.losesJobs = false // A distant prover reports a probe only after its job has ended elsewhere.
+		sender.jobLoss = nil // A distant prover reports a probe only after its job has ended elsewhere.
 		return
 	}
 	if slices.Contains(job.overtaken, sender) {
@@ -49,14 +67,24 @@ func (d *Dispatcher) recordProgress(sender *remoteProver, update *wire.ProofProg
 		return
 	}
 	reported := d.confirmAttempt(job, sender)
-	reported.fraction, reported.iterationsPerSecond, reported.isQueued = update.GetFraction(), update.GetIterationsPerSecond(), update.GetIsQueued()
+	reported.phase, reported.fraction, reported.iterationsPerSecond = attemptRunning, update.GetFraction(), update.GetIterationsPerSecond()
+	if update.GetIsQueued() {
+		reported.phase = attemptQueued
+	}
 	if reported.fraction >= reported.milestoneFraction+1.0/slowRatio {
 		reported.milestoneTick, reported.milestoneFraction, reported.isStalled = d.ticks, reported.fraction, false
 	}
-	if job.progress, reported.hasGap = prover.MergeProgress(job.progress, update); reported.hasGap {
+	job.progress, reported.hasGap = prover.MergeProgress(job.progress, update)
+	if reported.hasGap {
 		sender.nextPollTick = d.ticks
 	}
-	reported.isLate = d.isLate(job, reported)
+	switch {
+	case reported.speed == speedLagging:
+	case d.isLate(job, reported):
+		reported.speed = speedLate
+	default:
+		reported.speed = speedNormal
+	}
 }
 
 // confirmAttempt records that job runs on prover. The attempt is new if an earlier leader sent it, or if it was
@@ -66,17 +94,17 @@ func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) *attempt {
 	if confirmed == nil {
 		confirmed = &attempt{prover: prover}
 		job.attempts = append(job.attempts, confirmed)
-	} else if !confirmed.isStarted {
+	} else if !confirmed.isDelivered() {
 		prover.link.recordDelivery(d.options.Loop.Now().Sub(confirmed.sendTime))
 	}
-	if !confirmed.isStarted || confirmed.isOverdue {
+	if !confirmed.isDelivered() || confirmed.isOverdue {
 		confirmed.startTick = d.ticks
 	}
-	if !confirmed.isStarted {
-		prover.losesJobs = false
+	if !confirmed.isDelivered() {
+		prover.jobLoss, confirmed.phase = nil, attemptRunning
 		confirmed.milestoneTick, confirmed.milestoneFraction = d.ticks, job.progress.GetFraction()
 	}
-	confirmed.reportTick, confirmed.isStarted, confirmed.isOverdue = d.ticks, true, false
+	confirmed.reportTick, confirmed.isOverdue = d.ticks, false
 	return confirmed
 }
 
@@ -94,11 +122,11 @@ func (d *Dispatcher) listSubscriptions(prover *remoteProver) (subscriptions []*w
 	return subscriptions
 }
 
-// assessAttempt updates the attempt's flags and reports whether it can still give a proof.
+// assessAttempt updates the attempt's timeouts and speed, and reports whether it can still give a proof.
 func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 	// Only a slowdown beyond the 2 of a shared physical core suggests that reports wait for the CPU too.
 	timeoutTicks := d.getReportTicks() + int(silenceTicks*min(max(d.poolSlowdown-1, 1), maxTimeoutFactor))
-	if a.isStarted {
+	if a.isDelivered() {
 		timeoutTicks = max(timeoutTicks, d.getReportTicks()+countTicks(d.poolJitter))
 		d.detectStall(job, a, timeoutTicks)
 	} else {
@@ -107,15 +135,20 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		roundTrip := a.prover.link.roundTrip.Get()
 		timeoutTicks = max(job.getTimeoutTicks(timeoutTicks), timeoutTicks+countTicks(2*max(a.prover.link.deliveryTime, roundTrip)), countTicks(roundTrip+d.poolJitter))
 	}
-	a.isOverdue, a.isLagging = d.ticks-a.reportTick >= timeoutTicks, d.isLagging(a)
+	a.isOverdue = d.ticks-a.reportTick >= timeoutTicks
+	if d.isLagging(a) {
+		a.speed = speedLagging
+	} else if a.speed == speedLagging {
+		a.speed = speedNormal
+	}
 	switch {
-	case !a.prover.isReachable:
+	case !a.prover.isReachable():
 		d.metrics.failures.WithLabelValues("unreachable").Inc()
 		return false
 	case a.isOverdue && a.prover.reportTick-a.reportTick >= timeoutTicks/2:
 		// The prover still reports, but not this job: the job or its result was lost, or the prover restarted.
 		d.metrics.failures.WithLabelValues("lost").Inc()
-		if !a.isStarted {
+		if !a.isDelivered() {
 			a.prover.link.recordLoss(d.options.Loop.Now().Sub(a.sendTime))
 			d.recordLostJob(a.prover)
 		}
@@ -161,14 +194,14 @@ func (d *Dispatcher) estimateRemainingTime(a *attempt, slowdown float64) time.Du
 func (d *Dispatcher) cancelOvertakenAttempts(job *job) {
 	isComparable := func(a *attempt) bool {
 		// After the last step only the witness check remains, whose end is unknown and which cannot be interrupted.
-		return a.isStarted && !a.isOverdue && a.fraction < 1 && a.reportTick-a.startTick >= sampleTicks
+		return a.isDelivered() && !a.isOverdue && a.fraction < 1 && a.reportTick-a.startTick >= sampleTicks
 	}
 	estimate := func(a *attempt) time.Duration {
 		return d.estimateRemainingTime(a, d.computeSlowdown(a.iterationsPerSecond))
 	}
 	var best *attempt
 	for _, a := range job.attempts {
-		if isComparable(a) && !a.isQueued && !a.isStalled && (best == nil || estimate(a) < estimate(best)) {
+		if isComparable(a) && a.phase == attemptRunning && !a.isStalled && (best == nil || estimate(a) < estimate(best)) {
 			best = a
 		}
 	}

@@ -191,7 +191,7 @@ func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
 		}
 		return true
 	case *wire.PeerExited:
-		handle = func(sender *remoteProver) { sender.isReachable = false }
+		handle = func(sender *remoteProver) { sender.contact = contactNone }
 	case *wire.WorkerOffer:
 		handle = d.handleOffer
 	default:

@@ -67,7 +67,7 @@ func (j *job) needsAttempt() bool {
 	for _, a := range j.attempts {
 		switch {
 		case a.isStalled:
-		case a.isOverdue || a.isLagging:
+		case a.isOverdue || a.speed == speedLagging:
 			activeCount++
 		default:
 			return false
@@ -78,7 +78,7 @@ func (j *job) needsAttempt() bool {
 
 // shouldMove reports whether the job's only attempt works, but should move to a faster prover.
 func (j *job) shouldMove() bool {
-	return j.verifyingCount == 0 && len(j.attempts) == 1 && j.attempts[0].isLate && !j.needsAttempt()
+	return j.verifyingCount == 0 && len(j.attempts) == 1 && j.attempts[0].speed == speedLate && !j.needsAttempt()
 }
 
 func (j *job) setBlocks(blocks run) {
@@ -128,7 +128,11 @@ func (d *Dispatcher) sendAttempt(job *job, prover *remoteProver, kind string) {
 	for _, queued := range job.blocks {
 		message.Blocks = append(message.Blocks, queued.encoded)
 	}
-	job.attempts = append(job.attempts, &attempt{prover: prover, sendTime: d.options.Loop.Now(), reportTick: d.ticks, isLagging: prover.isSlow})
+	sent := &attempt{prover: prover, sendTime: d.options.Loop.Now(), reportTick: d.ticks}
+	if d.isSlow(prover) {
+		sent.speed = speedLagging
+	}
+	job.attempts = append(job.attempts, sent)
 	prover.link.undeliveredCount++
 	job.isResumed = job.isResumed || job.progress != nil
 	job.overtaken = slices.DeleteFunc(job.overtaken, func(other *remoteProver) bool { return other == prover })
@@ -146,7 +150,7 @@ func (d *Dispatcher) assessJobs() {
 		d.cancelOvertakenAttempts(job)
 		d.resolveFailures(job)
 		for _, a := range job.attempts {
-			if !a.isStarted {
+			if !a.isDelivered() {
 				a.prover.link.undeliveredCount++
 			}
 		}

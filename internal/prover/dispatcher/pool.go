@@ -13,30 +13,58 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// contact is the result of a prover's last report.
+type contact uint8
+
+const (
+	// contactNone precedes the first report, and follows a timeout, an exit or the prover's removal from the config.
+	contactNone contact = iota
+	// contactWrongKey follows a report with another key than the registered one.
+	contactWrongKey
+	contactReachable
+)
+
+// tickRange includes both ends.
+type tickRange struct{ first, last int }
+
 // remoteProver is what a dispatcher knows of one prover. Fields named after ticks hold values of Dispatcher.ticks.
 type remoteProver struct {
-	config                           *wire.ProverConfig
-	isReachable, isSlow, hasWrongKey bool
-	workerCount, freeWorkerCount     int
-	iterationsPerSecond              uint64
-	reportTick                       int
+	config  *wire.ProverConfig
+	contact contact
+	link    link
 
-	pollDeadline                                time.Time
-	nextPollTick, nextProbeTick, avoidUntilTick int
-	link                                        link
-	// losesJobs means that the jobs from firstLossTick to lastLossTick did not arrive, and no later one has. The prover may
-	// answer all the same, as when a link drops only large packets.
-	losesJobs                   bool
-	firstLossTick, lastLossTick int
+	// These are from the last report with the registered key, which came at reportTick. They outlast contactReachable.
+	reportTick                   int
+	workerCount, freeWorkerCount int
+	iterationsPerSecond          uint64
 	// isStopping means that the prover only finishes its jobs.
 	isStopping bool
-	// hasAnsweredSinceConfig means that the prover has answered a demand that is newer than the config.
-	hasAnsweredSinceConfig bool
-	// isAwaited means that the prover has not reported since the demand of awaitTick.
-	isAwaited bool
-	awaitTick int
+	// answeredDemandTime is the value of Dispatcher.readClock at the sending of the last answered demand.
+	answeredDemandTime time.Duration
+
 	// demand has the openTime of each run in the last WorkerDemand.
 	demand []time.Time
+	// awaitTick is that of the first demand since the last report, or nil.
+	awaitTick                                   *int
+	pollDeadline                                time.Time
+	nextPollTick, nextProbeTick, avoidUntilTick int
+
+	// slowdown is the result of computeSlowdown at the tick that set Dispatcher.poolSlowdown.
+	slowdown float64
+	// jobLoss, if not nil, spans jobs that did not arrive, after which no other has. The prover may answer all the same, as when a
+	// link drops only large packets.
+	jobLoss *tickRange
+}
+
+func (p *remoteProver) isReachable() bool { return p.contact == contactReachable }
+
+func (d *Dispatcher) isSlow(prover *remoteProver) bool {
+	return prover.slowdown > slowRatio*d.poolSlowdown
+}
+
+// hasAnsweredSinceConfig reports whether the prover has answered a demand that is newer than the config.
+func (d *Dispatcher) hasAnsweredSinceConfig(prover *remoteProver) bool {
+	return prover.answeredDemandTime >= d.configTime
 }
 
 func (d *Dispatcher) findProver(name string) *remoteProver {
@@ -60,32 +88,34 @@ func (d *Dispatcher) replaceProvers() {
 		if prover == nil || !bytes.Equal(prover.config.GetPublicKey(), config.GetPublicKey()) {
 			prover = &remoteProver{link: link{extraWindow: initialExtraWindow}}
 		}
-		prover.config, prover.hasAnsweredSinceConfig = config, false
+		prover.config = config
 		provers = append(provers, prover)
 	}
 	for _, prover := range d.provers {
-		prover.isReachable = prover.isReachable && slices.Contains(provers, prover)
+		if !slices.Contains(provers, prover) {
+			prover.contact = contactNone
+		}
 	}
 	d.provers, d.proposalDelayTicks = provers, 0
 }
 
 func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverReport) {
 	if !bytes.Equal(report.GetPublicKey(), prover.config.GetPublicKey()) {
-		if !prover.hasWrongKey {
+		if prover.contact != contactWrongKey {
 			d.options.Logger.Error("prover does not have its registered key", "prover", prover.config.GetName())
 		}
-		prover.hasWrongKey, prover.isReachable = true, false
+		prover.contact = contactWrongKey
 		return
 	}
-	prover.hasWrongKey, prover.isReachable, prover.reportTick = false, true, d.ticks
+	prover.contact, prover.reportTick = contactReachable, d.ticks
 	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
-	prover.iterationsPerSecond, prover.isAwaited = report.GetIterationsPerSecond(), false
+	prover.iterationsPerSecond, prover.awaitTick = report.GetIterationsPerSecond(), nil
 	if echo := time.Duration(report.GetEchoMicros()) * time.Microsecond; echo != 0 {
-		prover.hasAnsweredSinceConfig = echo >= d.configTime
+		prover.answeredDemandTime = echo
 		prover.link.recordRoundTrip(d.readClock() - echo)
 	}
 	prover.isStopping = report.GetIsStopping()
-	if prover.isStopping != prover.config.GetStopped() && prover.hasAnsweredSinceConfig {
+	if prover.isStopping != prover.config.GetStopped() && d.hasAnsweredSinceConfig(prover) {
 		d.proposePoolChange()
 	}
 	for _, progress := range report.GetJobs() {
@@ -102,14 +132,15 @@ func (d *Dispatcher) proposePoolChange() {
 	d.nextProposalTick = math.MaxInt
 	next := proto.CloneOf(d.config)
 	for _, config := range next.GetProvers() {
-		if prover := d.findProver(config.GetName()); prover != nil && prover.isReachable && prover.hasAnsweredSinceConfig {
+		if prover := d.findProver(config.GetName()); prover != nil && prover.isReachable() && d.hasAnsweredSinceConfig(prover) {
 			config.Stopped = prover.isStopping
 		}
 	}
 	change := &wire.ConfigChange{PreviousVersion: d.config.GetVersion(), Config: next}
 	d.options.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(err error) {
 		d.options.Loop.Post(func() {
-			if d.proposalDelayTicks = min(2*d.proposalDelayTicks+1, maxProposalDelayTicks); err == nil {
+			d.proposalDelayTicks = min(2*d.proposalDelayTicks+1, maxProposalDelayTicks)
+			if err == nil {
 				d.proposalDelayTicks = 0
 			}
 			d.nextProposalTick = d.ticks + max(d.proposalDelayTicks, 1)
@@ -123,11 +154,11 @@ func (d *Dispatcher) assessProvers() {
 	slowdowns, jitters := make([]float64, 0, len(d.provers)), make([]time.Duration, 0, len(d.provers))
 	for _, prover := range d.provers {
 		prover.link.roundTrip.Tick(tickInterval)
-		if prover.isReachable && d.ticks-prover.reportTick > unreachableTicks+countTicks(d.poolJitter) {
-			prover.isReachable = false
+		if prover.isReachable() && d.ticks-prover.reportTick > unreachableTicks+countTicks(d.poolJitter) {
+			prover.contact = contactNone
 			d.options.Logger.Warn("prover is unreachable", "prover", prover.config.GetName())
 		}
-		if prover.isReachable {
+		if prover.isReachable() {
 			slowdowns, jitters = append(slowdowns, d.computeSlowdown(prover.iterationsPerSecond)), append(jitters, prover.link.getJitter())
 		}
 	}
@@ -136,7 +167,7 @@ func (d *Dispatcher) assessProvers() {
 	}
 	d.poolSlowdown, d.poolJitter = findMedian(slowdowns), findMedian(jitters)
 	for _, prover := range d.provers {
-		prover.isSlow = d.computeSlowdown(prover.iterationsPerSecond) > slowRatio*d.poolSlowdown
+		prover.slowdown = d.computeSlowdown(prover.iterationsPerSecond)
 	}
 }
 
@@ -158,23 +189,23 @@ func (d *Dispatcher) computeSlowdown(iterationsPerSecond uint64) float64 {
 
 // isAnswerLate reports whether a demand has been unanswered for more than the prover's round trip plus slackTicks.
 func (d *Dispatcher) isAnswerLate(prover *remoteProver, slackTicks int) bool {
-	return prover.isAwaited && d.ticks-prover.awaitTick > countTicks(prover.link.roundTrip.Get())+slackTicks
+	return prover.awaitTick != nil && d.ticks-*prover.awaitTick > countTicks(prover.link.roundTrip.Get())+slackTicks
 }
 
 func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
-	return !prover.isSlow && !prover.losesJobs && d.ticks >= prover.avoidUntilTick
+	return !d.isSlow(prover) && prover.jobLoss == nil && d.ticks >= prover.avoidUntilTick
 }
 
 func (d *Dispatcher) recordLostJob(prover *remoteProver) {
-	if !prover.losesJobs {
-		prover.losesJobs, prover.firstLossTick = true, d.ticks
+	if prover.jobLoss == nil {
+		prover.jobLoss = &tickRange{first: d.ticks}
 		d.options.Logger.Warn("prover answers, but has not received its job", "prover", prover.config.GetName())
 	}
-	prover.lastLossTick = d.ticks
+	prover.jobLoss.last = d.ticks
 }
 
 func (d *Dispatcher) receivesNoJobs(prover *remoteProver) bool {
-	return prover.losesJobs && prover.lastLossTick-prover.firstLossTick >= jobLossTicks && d.ticks-prover.lastLossTick < jobLossMemoryTicks
+	return prover.jobLoss != nil && prover.jobLoss.last-prover.jobLoss.first >= jobLossTicks && d.ticks-prover.jobLoss.last < jobLossMemoryTicks
 }
 
 func (d *Dispatcher) getProofTime() time.Duration {

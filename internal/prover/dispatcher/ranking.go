@@ -35,18 +35,18 @@ func (d *Dispatcher) rankProvers() []*remoteProver {
 func (d *Dispatcher) probeIdleProver(job *job, chosen *remoteProver) {
 	var probed *remoteProver
 	for _, prover := range d.provers {
-		isPassedOver := prover.isSlow || d.ticks >= d.nextProbeTick &&
+		isPassedOver := d.isSlow(prover) || d.ticks >= d.nextProbeTick &&
 			d.computeSlowdown(prover.iterationsPerSecond) > probeRatio*d.computeSlowdown(chosen.iterationsPerSecond)
-		needsProbe := isPassedOver && prover.freeWorkerCount == prover.workerCount || prover.losesJobs && prover.freeWorkerCount > 0
+		needsProbe := isPassedOver && prover.freeWorkerCount == prover.workerCount || prover.jobLoss != nil && prover.freeWorkerCount > 0
 		if needsProbe && d.ticks >= prover.nextProbeTick && canProve(prover, job.blocks) &&
 			(probed == nil || prover.nextProbeTick < probed.nextProbeTick) {
 			probed = prover
 		}
 	}
 	if probed != nil {
-		if probed.losesJobs {
+		if probed.jobLoss != nil {
 			// The previous probe has not arrived either. Its job ended elsewhere before its attempt could time out.
-			probed.lastLossTick = max(probed.lastLossTick, probed.nextProbeTick-probeTicks)
+			probed.jobLoss.last = max(probed.jobLoss.last, probed.nextProbeTick-probeTicks)
 		}
 		probed.nextProbeTick, d.nextProbeTick = d.ticks+probeTicks, d.ticks+probeTicks/2
 		d.sendAttempt(job, probed, "probe")

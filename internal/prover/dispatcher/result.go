@@ -22,7 +22,7 @@ func (d *Dispatcher) handleResult(prover *remoteProver, result *wire.ProofResult
 	if job.findAttempt(prover) == nil && job.verifyingCount > 0 {
 		return
 	}
-	if ended := job.findAttempt(prover); ended != nil && ended.isStarted {
+	if ended := job.findAttempt(prover); ended != nil && ended.isDelivered() {
 		d.milestoneTime.Observe(time.Duration(d.ticks-ended.milestoneTick) * tickInterval)
 	}
 	job.removeAttempt(prover)

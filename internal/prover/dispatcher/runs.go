@@ -10,6 +10,17 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// blockWait is what keeps a block without a job from asking for a worker.
+type blockWait uint8
+
+const (
+	waitNone blockWait = iota
+	// waitForAdoption lasts while the block may still get the job of an earlier leader.
+	waitForAdoption
+	// waitForSeal is that of a run's first block while a reserved worker waits for the shard's open block.
+	waitForSeal
+)
+
 // queuedBlock is a block without a proof.
 type queuedBlock struct {
 	header  block.Header
@@ -22,10 +33,8 @@ type queuedBlock struct {
 	job *job
 	// isAssigned is set once the block has had a job. It is read on other loops.
 	isAssigned atomic.Bool
-	// isReserved is set on the first block of a run while a worker waits for the shard's open block.
-	isReserved bool
-	// isAdopting is set while the block may still get the job of an earlier leader.
-	isAdopting bool
+	// wait is waitNone while the block has a job.
+	wait blockWait
 }
 
 // run is consecutive blocks of one shard and epoch that fit one proof. All have the same job, or none.
@@ -45,6 +54,9 @@ func (r run) listHashes() []block.Hash {
 	}
 	return hashes
 }
+
+// typicalRunBlocks is the initial capacity of a run. While provers are short, runs are packed for every message.
+const typicalRunBlocks = 8
 
 // runSize is the part of a proof's capacity that consecutive blocks use. The zero value has no block.
 type runSize struct{ weight, blockCount int }
@@ -113,7 +125,7 @@ func (d *Dispatcher) packRuns() []run {
 			}
 			continue
 		}
-		if queued.isAdopting {
+		if queued.wait == waitForAdoption {
 			continue
 		}
 		newest, exists := newestRuns[queued.header.Shard]
@@ -121,7 +133,7 @@ func (d *Dispatcher) packRuns() []run {
 			newest.size = runSize{}
 		}
 		if !newest.size.addBlock(queued.header.Weight, d.config) {
-			newest.index, runs = len(runs), append(runs, nil)
+			newest.index, runs = len(runs), append(runs, make(run, 0, typicalRunBlocks))
 		}
 		runs[newest.index] = append(runs[newest.index], queued)
 		newestRuns[queued.header.Shard] = newest
@@ -132,7 +144,7 @@ func (d *Dispatcher) packRuns() []run {
 
 // listWaitingRuns returns the runs that need a worker, oldest first.
 func (d *Dispatcher) listWaitingRuns() []run {
-	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].isReserved })
+	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].wait == waitForSeal })
 }
 
 func (r run) isFollowedBy(next *queuedBlock) bool {

@@ -79,12 +79,12 @@ func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
 	status.config, status.QueueWait = d.config, d.queueWait
 	for index, prover := range d.provers {
 		status.Provers[index] = ProverStatus{
-			Name: prover.config.GetName(), Reachable: prover.isReachable,
+			Name: prover.config.GetName(), Reachable: prover.isReachable(),
 			Workers: prover.workerCount, config: prover.config, ReceivesNoJobs: d.receivesNoJobs(prover),
 		}
-		if prover.isReachable {
+		if prover.isReachable() {
 			status.ReachableProvers++
-			if prover.isSlow {
+			if d.isSlow(prover) {
 				slowCount++
 			}
 		}
