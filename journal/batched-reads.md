@@ -97,3 +97,16 @@ lookups caches nothing. It is therefore cold for the first seconds of a load: a 
 **Not built.** One message for all requests to a node would save little, since the transport already joins the writes of a burst. Sending the operation with its receipt would save 4 µs of a read with details, but needs the present path for older replicas too.
 
 **Tests.** `internal/shard/reads`, `internal/platform/pacer`, and `test/simulation/batched_reads_test.go`. The random simulation reads through the same code, in bursts that share requests.
+
+## At the national peak
+
+On 24 nodes in three regions, on hosts that withheld 10 to 45% of the time, a receipt read had a p50 of 84 ms, although each region has a replica. In profiles of three nodes, the read path took about 10% of the CPU time apart from summing incoming credits, and the
+links between processes 13%. The three changes below have unit tests. **Their gains are not measured.**
+
+- **One slow read sent all reads of its shard to another region for 5 s.** A read without a reply for 200 ms marked its replica as silent, and the p90 of balance reads was 521 ms. We found this in the code: no metric shows which replica answered.
+  A replica that has completed a later read of the same kind is no longer avoided, and a first avoidance lasts 1 s.
+- **A request had about five elements,** by calculation: 64 shards and two kinds every 8 ms, for 83,000 elements a second. Its fixed cost dominates. Where a confirmation takes 16 ms or more anyway, the interval now grows, to 15 ms in that case.
+  One message for each node was again not built: the transport already joins the writes, and the cost is in the router and the replica, once for each shard.
+- **350,000 calls were shed on six nodes.** After 2 s with a wait for a core of 6 ms, a node admitted only 2,000 operations a second per core. That now needs 20 ms, which is nearer to what harms a heartbeat.
+
+Calls of over 1 KiB keep their goroutine. Those calls take 3% in all, most of it for work that they need anyway.

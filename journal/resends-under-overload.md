@@ -49,3 +49,8 @@ At a smaller scale, where `pollard bench` has more of the machine, it checked ev
 
 **Four times the peak with resends is still open.** The minimal client had 17,500 final a second without the last row and 103,000 with it, but two nodes fell to zero and six leaders changed. Clients, provers and orderers
 shared 20 saturated cores there.
+
+With sleeping provers, no leader changed in two runs of 12 s, and they gave 92,000 and 193,000 final a second. In the first, the two nodes that lead three shards fell to 19,000 and 12,000. In the second they kept 66,000 each, at 1.1 million attempts
+a second. The nodes used 11 of their 12 cores, so that load is at their limit, and the changes of leader probably came from the orderers' shared cores. `pollard bench` at twice the peak then had everything final, at a p99 of 596 ms.
+
+Not tried: admitting no payment from a socket whose queue is older than callers' timeouts, since that work is wasted. Half of the small rig's core went to such payments.

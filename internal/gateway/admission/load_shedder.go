@@ -15,6 +15,8 @@ const (
 	loadWindow = 200 * time.Millisecond
 	// graceTime covers a node that takes over shards, which is saturated for a second whatever it refuses.
 	graceTime = 2 * time.Second
+	// From severeCoreWait on, the several steps of a heartbeat approach its timeout. A busy host alone causes shorter waits.
+	severeCoreWait = 20 * time.Millisecond
 	// guaranteedOperationRate is per core and second. That many single payments take about a quarter of the core.
 	guaranteedOperationRate = 12_000
 )
@@ -28,7 +30,7 @@ type delays struct {
 // shedLimits say when a loadShedder refuses. The rates are for each core, and are admitted at any delay.
 type shedLimits struct {
 	targets delays
-	// minRate replaces guaranteedRate once cores have been short for graceTime, since heartbeats then wait too.
+	// minRate replaces guaranteedRate once the wait for a core has been above severeCoreWait for graceTime.
 	guaranteedRate, minRate float64
 	// burst is admitted beyond that at the start of an overload. It covers the resends of a failover.
 	burst float64
@@ -49,7 +51,7 @@ var (
 type loadShedder struct {
 	limits    shedLimits
 	coreCount float64
-	// excess covers both delays, and coreExcess only the wait for a core.
+	// excess covers both delays, and coreExcess only a wait above severeCoreWait.
 	excess, coreExcess excessPeriod
 	// overloadEnd lies ahead during an overload.
 	overloadEnd time.Time
@@ -91,7 +93,7 @@ func (l *shedLimits) isExceeded(current delays) bool {
 
 // observeDelays reports whether the node is overloaded, and a delay is above its target.
 func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
-	if current.core > s.limits.targets.core {
+	if current.core > severeCoreWait {
 		s.coreExcess.extend(now, current.core)
 	}
 	if s.limits.isExceeded(current) {

@@ -74,6 +74,7 @@ func TestNationalStepIsAdmittedBesideAnotherToken(t *testing.T) {
 		"a third lost before":     {2 * time.Second, loseNodesAt(0), 1.5, spareCoreWait, 0},
 		"a third lost during":     {2 * time.Second, loseNodesAt(11 * time.Second), 1.5, spareCoreWait, 0},
 		"a third lost at the top": {2 * time.Second, loseNodesAt(20 * time.Second), 1.5, spareCoreWait, 0},
+		"busy host":               {2 * time.Second, loseNodesAt(time.Hour), 1.5, 15 * time.Millisecond, 40 * time.Millisecond},
 		"delays above the target": {2 * time.Second, loseNodesAt(0), 1, 5 * time.Millisecond, 20 * time.Millisecond},
 	} {
 		if err := step.offerLoad(); err != nil {

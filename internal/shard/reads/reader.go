@@ -31,6 +31,11 @@ const (
 	baseBatchInterval = 3 * time.Millisecond
 	requestInterval   = 60 * time.Microsecond
 	maxBatchInterval  = 8 * time.Millisecond
+	// Where confirmations take long, as across regions, requestInterval doubles and the limit is their time divided by
+	// distantIntervalDivisor, up to maxDistantInterval. That halves the requests of a node that reads 64 shards.
+	distantIntervalDivisor, maxDistantInterval = 2, 20 * time.Millisecond
+	// confirmationWindow is the period over which the shortest confirmation is taken, so that a stall does not count.
+	confirmationWindow = time.Second
 	// maxTaskElements is the number of elements after which a task starts no further call.
 	maxTaskElements = block.MaxWeight
 	// cancellationInterval is the interval at which the contexts of waiting calls are polled.
@@ -81,6 +86,9 @@ type Reader struct {
 	unsent []interface{ send(now time.Time) }
 	// requestCount counts the shard requests since the start of the last paced batch.
 	requestCount int
+	// confirmationTime is the shortest of the previous confirmationWindow, and nextConfirmationTime that since windowStart.
+	confirmationTime, nextConfirmationTime time.Duration
+	windowStart                            time.Time
 	// steps has those that have started, until the poll after their end.
 	steps  []step
 	leases leaseTracker
@@ -131,8 +139,16 @@ func New(loop eventloop.Loop, shards Shards, chain Chain, shardCount int) *Reade
 
 func (r *Reader) computeBatchInterval() time.Duration {
 	interval := min(baseBatchInterval+time.Duration(r.requestCount)*requestInterval, maxBatchInterval)
+	distantInterval := min(2*time.Duration(r.requestCount)*requestInterval, r.confirmationTime/distantIntervalDivisor, maxDistantInterval)
 	r.requestCount = 0
-	return interval
+	return max(interval, distantInterval)
+}
+
+func (r *Reader) recordConfirmation(now time.Time, duration time.Duration) {
+	if now.Sub(r.windowStart) >= confirmationWindow {
+		r.confirmationTime, r.nextConfirmationTime, r.windowStart = r.nextConfirmationTime, duration, now
+	}
+	r.confirmationTime, r.nextConfirmationTime = min(r.confirmationTime, duration), min(r.nextConfirmationTime, duration)
 }
 
 func (r *Reader) startBatch(batch []call, now time.Time) {
@@ -206,7 +222,11 @@ func (c *confirmation) start(now time.Time) {
 	c.reader.addStep(c)
 	c.scheduleExpiry(now)
 	c.reader.chain.ReadIndex(func(height block.Height, err error) {
-		c.reader.loop.Post(func() { c.handleHeight(height, err) })
+		c.reader.loop.Post(func() {
+			endTime := c.reader.loop.Now()
+			c.reader.recordConfirmation(endTime, endTime.Sub(now))
+			c.handleHeight(height, err)
+		})
 	})
 }
 

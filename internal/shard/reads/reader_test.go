@@ -230,3 +230,26 @@ func TestLookupDoesNotWaitForTheOtherKeysOfItsRequest(t *testing.T) {
 		t.Errorf("the receipts are %+v, expected an unknown one for epoch 0", answers)
 	}
 }
+
+func TestBatchesGrowOnlyWithManyRequestsAndDistantOrderers(t *testing.T) {
+	for _, test := range []struct {
+		requestCount       int
+		shortest, expected time.Duration
+	}{
+		{128, time.Millisecond, maxBatchInterval},
+		{128, 60 * time.Millisecond, 256 * requestInterval},
+		{128, 20 * time.Millisecond, 10 * time.Millisecond},
+		{1000, time.Second, maxDistantInterval},
+		{16, 60 * time.Millisecond, baseBatchInterval + 16*requestInterval},
+	} {
+		r := newFixture().reader
+		for index := range 25 {
+			// Every other confirmation meets a stall.
+			r.recordConfirmation(time.Unix(1, 0).Add(time.Duration(index)*confirmationWindow/10), test.shortest+time.Duration(index%2)*time.Second)
+		}
+		r.requestCount = test.requestCount
+		if actual := r.computeBatchInterval(); actual != test.expected {
+			t.Errorf("%+v has an interval of %s", test, actual)
+		}
+	}
+}

@@ -36,10 +36,10 @@ type read struct {
 	// finish is called once, when the read is complete or has timed out.
 	finish func()
 
-	options    query.Options
-	deadline   time.Time
-	retryTime  time.Time
-	isFinished bool
+	options              query.Options
+	deadline             time.Time
+	retryTime            time.Time
+	isLookup, isFinished bool
 	// workTime is how long a replica may take for the newest message, or 0.
 	workTime time.Duration
 	// targets are the replicas that the current round has yet to try.
@@ -101,7 +101,7 @@ var errNoReply = errors.New("no replica answered in time")
 func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	receipts := slices.Repeat([]receipt.Receipt{{Status: receipt.StatusUnknown, Shard: r.Shard}}, len(lookups))
 	isOpen := func(answer receipt.Receipt) bool { return answer.Status == receipt.StatusUnknown }
-	current := &read{finish: func() { done(receipts) }}
+	current := &read{isLookup: true, finish: func() { done(receipts) }}
 	// An attempt asks only for the open keys, since a replica that runs out of time answers the first ones.
 	// attemptIndexes has their indexes for each of current.attempts.
 	var attemptIndexes [][]int
@@ -182,7 +182,7 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 	}
 }
 
-func (r *Router) handleReadReply(id uint64, next reply) {
+func (r *Router) handleReadReply(from string, id uint64, next reply) {
 	current := r.attempts[id]
 	if current == nil {
 		return
@@ -193,6 +193,8 @@ func (r *Router) handleReadReply(id uint64, next reply) {
 	next.id = id
 	switch {
 	case current.accept(next):
+		source := readSource{from, current.isLookup}
+		r.completedIDs[source] = max(r.completedIDs[source], id)
 		r.finishRead(current)
 	case next.isPartial, id != current.attempts[len(current.attempts)-1].id:
 	case len(current.targets) > 0:
@@ -228,7 +230,7 @@ func (r *Router) tickReads(now time.Time) {
 			r.tryNextReplica(current, now)
 		case !now.Before(current.retryTime):
 			if awaited != nil {
-				r.avoidTarget(awaited.target, now)
+				r.avoidTarget(readSource{awaited.target, current.isLookup}, awaited.id, now)
 			}
 			r.tryNextReplica(current, now)
 		}

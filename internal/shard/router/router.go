@@ -99,12 +99,17 @@ type Router struct {
 	// targets caches listNearestTargets until targetsExpiry. Reads share it, so it is replaced and never modified.
 	targets       []string
 	targetsExpiry time.Time
+	// completedIDs has the greatest ID of an attempt that has completed its read.
+	completedIDs map[readSource]uint64
+	// The newest avoidance of a replica began when lastID was avoidanceID, and lasts until avoidanceEnd.
+	avoidanceID  uint64
+	avoidanceEnd time.Time
 }
 
 // New returns a router. It holds requests until the first update of the chain.
 func New(options Options) *Router {
 	return &Router{
-		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1,
+		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1, completedIDs: make(map[readSource]uint64),
 		forwards: make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
 	}
 }
@@ -153,10 +158,10 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 				}
 			}
 			r.recordReceiptHeight(updates)
-			r.handleReadReply(message.GetId(), reply{updates: updates, isPartial: message.GetIsPartial()})
+			r.handleReadReply(from, message.GetId(), reply{updates: updates, isPartial: message.GetIsPartial()})
 		}
 	case *wire.QueryReply:
-		r.handleReadReply(message.GetId(), newQueryReply(message))
+		r.handleReadReply(from, message.GetId(), newQueryReply(message))
 	}
 	if err != nil {
 		r.Logger.Warn("ignored a malformed reply", "from", from, "error", err)

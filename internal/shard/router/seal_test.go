@@ -68,7 +68,7 @@ func TestLookupReportsOnlyTheBlocksAboveASealAsDropped(t *testing.T) {
 		setSeal(r, test.seal)
 		var actual receipt.Receipt
 		r.Lookup([]receipt.Lookup{{Epoch: test.lookupEpoch}}, query.Options{Timeout: time.Minute}, func(receipts []receipt.Receipt) { actual = receipts[0] })
-		r.handleReadReply(r.lastID, reply{updates: []receipt.Update{{Receipt: receipt.Receipt{Status: test.answer, Epoch: 1, Number: test.number}}}})
+		r.handleReadReply("", r.lastID, reply{updates: []receipt.Update{{Receipt: receipt.Receipt{Status: test.answer, Epoch: 1, Number: test.number}}}})
 		if actual.Status != test.expected || actual.Status != receipt.StatusNotFound && actual.Epoch != 1 {
 			t.Errorf("%+v: the receipt is %+v", test, actual)
 		}

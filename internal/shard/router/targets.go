@@ -6,8 +6,15 @@ import (
 	"time"
 )
 
-// avoidanceTime is how long a replica that left a read unanswered is tried last.
-const avoidanceTime = 5 * time.Second
+// A replica that has left a read unanswered is tried last for firstAvoidanceTime, or for avoidanceTime if it has completed
+// none since the previous avoidance. The next replica may be in another region.
+const firstAvoidanceTime, avoidanceTime = time.Second, 5 * time.Second
+
+// readSource is one kind of read at one replica. A replica that lags answers lookups, but no queries.
+type readSource struct {
+	target   string
+	isLookup bool
+}
 
 func (r *Router) isImpaired(name string) bool { return slices.Contains(r.ListImpairedNodes(), name) }
 
@@ -47,8 +54,18 @@ func (r *Router) listNearestTargets(now time.Time) []string {
 	return r.targets
 }
 
-func (r *Router) avoidTarget(name string, now time.Time) {
-	if index := slices.Index(r.targets, name); index >= 0 {
-		r.targets, r.targetsExpiry = slices.Concat(r.targets[:index], r.targets[index+1:], []string{name}), now.Add(avoidanceTime)
+// avoidTarget follows the timeout of the attempt with id. If source has completed a later one, only that read is slow.
+func (r *Router) avoidTarget(source readSource, id uint64, now time.Time) {
+	index, completedID := slices.Index(r.targets, source.target), r.completedIDs[source]
+	if index < 0 || completedID > id {
+		return
 	}
+	if !now.Before(r.avoidanceEnd) {
+		r.avoidanceEnd = now.Add(firstAvoidanceTime)
+		if completedID < r.avoidanceID {
+			r.avoidanceEnd = now.Add(avoidanceTime)
+		}
+		r.avoidanceID = r.lastID
+	}
+	r.targets, r.targetsExpiry = slices.Concat(r.targets[:index], r.targets[index+1:], []string{source.target}), r.avoidanceEnd
 }

@@ -68,6 +68,24 @@ func TestReadsPreferTheirZoneAndAvoidASilentReplica(t *testing.T) {
 	network.silent = ""
 	scheduler.RunFor(avoidanceTime)
 	requireRecipients("neighbor")
+
+	// One stall costs a short avoidance, and a replica that stays silent gets the long one.
+	for _, expected := range []time.Duration{firstAvoidanceTime, avoidanceTime} {
+		network.silent = "neighbor"
+		requireRecipients("neighbor", "leader")
+		scheduler.RunFor(expected - time.Second)
+		requireRecipients("leader")
+	}
+	network.silent = ""
+	requireRecipients("neighbor")
+
+	// A slow read beside quick ones says nothing about the replica.
+	network.silent = "neighbor"
+	r.Query(1, nil, query.Options{Timeout: time.Second}, func(*wire.ShardAnswer, error) {})
+	network.silent = ""
+	requireRecipients("neighbor", "leader")
+	requireRecipients("neighbor")
+
 	impaired = []string{"neighbor", "leader"}
 	requireRecipients("third")
 }
