@@ -115,7 +115,8 @@ func (s *Store) openTrees() (err error) {
 
 func (o *Options) getTreeOptions(tree int, seed uint64) index.Options {
 	return index.Options{
-		FS: o.FS, Directory: o.Directory, Name: treeNames[tree], Seed: seed, HasFilter: tree == idTree,
+		BitmapKeyLimit: [treeCount]uint64{historyTree: firstExtensionKey}[tree],
+		FS:             o.FS, Directory: o.Directory, Name: treeNames[tree], Seed: seed, HasFilter: tree == idTree,
 		MemtableEntries: o.Tuning.MemtableEntries / treeCount, SmallMergeEntries: o.Tuning.MemtableEntries * smallMergeFlushes,
 		Objects: o.Location, ObjectPrefix: o.getObjectPrefix(), GetBucket: bucketFunctions[tree], ChunkBytes: o.Tuning.ChunkBytes,
 	}

@@ -89,8 +89,11 @@ func (s *keySearch) visitProbes(probes []probe) error {
 	return nil
 }
 
-// mayContain reports whether key passes the table's key ranges and, if it has one, its filter.
+// mayContain reports whether key passes the table's key ranges and, if it has one, its bitmap or filter.
 func (t *table) mayContain(key uint64) (bool, error) {
+	if key < t.BitmapKeyLimit {
+		return t.isInBitmap(key)
+	}
 	if isInRange := t.KeyRanges.contains(key); !isInRange || t.FilterBlockCount == 0 {
 		return isInRange, nil
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 )
 
-// A table file holds its pages, one fence per page, and then its filter blocks. Each of these units ends
-// with a checksum, which is verified on every use. Padding before the fences aligns the filter blocks.
+// A table file holds its pages, one fence per page, and then the blocks of its filter and of its bitmap. Each of these units ends
+// with a checksum, which is verified on every use. Padding before the fences aligns the blocks.
 //
 //	fence: the page's first Key (8) and Number (8) | page offset (8) | page size (4) | checksum (4)
 const (
@@ -38,7 +38,13 @@ type TableInfo struct {
 	PartCount int `json:",omitempty"`
 	// TrimCount distinguishes the output of TrimTables from an input with the same range of numbers.
 	TrimCount int `json:",omitempty"`
+	// BitmapKeyLimit is 0 unless the table has a bitmap of the keys below it. BitmapRanges has the indexes of its blocks.
+	BitmapKeyLimit uint64     `json:",omitempty"`
+	BitmapRanges   []KeyRange `json:",omitempty"`
 }
+
+// countBlocks returns the number of the filter's and the bitmap's blocks.
+func (i *TableInfo) countBlocks() int { return i.FilterBlockCount + countBitmapBlocks(i.BitmapRanges) }
 
 // KeyRange is an inclusive range. It is empty if First exceeds Last.
 type KeyRange struct{ First, Last uint64 }
@@ -112,11 +118,11 @@ func computeTableSeed(treeSeed uint64, name string) uint64 {
 func newUnmappedTable(path string, seed uint64, info TableInfo) (*table, error) {
 	t := &table{TableInfo: info, path: path, seed: computeTableSeed(seed, info.Name)}
 	t.pageCount = (info.EntryCount + pageEntries - 1) / pageEntries
-	t.filterOffset = int(info.Size) - info.FilterBlockCount*filterBlockBytes
+	t.filterOffset = int(info.Size) - info.countBlocks()*filterBlockBytes
 	t.fenceOffset = t.filterOffset - t.pageCount*fenceBytes
 	if t.fenceOffset <= 0 || t.filterOffset <= t.fenceOffset || t.filterOffset > int(info.Size) {
-		return nil, disk.NewCorruptionError("%s: %d entries and %d filter blocks do not fit in %d bytes",
-			t.path, info.EntryCount, info.FilterBlockCount, info.Size)
+		return nil, disk.NewCorruptionError("%s: %d entries and %d blocks do not fit in %d bytes",
+			t.path, info.EntryCount, info.countBlocks(), info.Size)
 	}
 	return t, nil
 }

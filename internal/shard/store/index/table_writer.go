@@ -17,7 +17,10 @@ type tableWriter struct {
 	buffer [maxPageBytes]byte
 	fences []byte
 	filter []byte
-	err    error // the first write error
+	bitmap bitmapBuilder
+	// hasLocalValue means that no release before cluster version 5 reads the table, so that it may have a bitmap.
+	hasLocalValue bool
+	err           error // the first write error
 }
 
 // writeTable writes, syncs and opens a table. info gives Level, the range of numbers and, as EntryCount, the number of
@@ -34,6 +37,7 @@ func (t *Tree) writeTable(info TableInfo, partIndex int, source pageSource) (*ta
 		seed:   computeTableSeed(options.Seed, info.Name),
 		fences: make([]byte, 0, (info.EntryCount/pageEntries+1)*fenceBytes),
 		filter: merkle.AllocateArray(info.FilterBlockCount * filterBlockBytes),
+		bitmap: bitmapBuilder{keyLimit: options.BitmapKeyLimit, maxBlockCount: info.EntryCount / minEntriesPerBitmapBlock},
 	}
 	writer.info.EntryCount = 0
 	err := disk.WriteFile(options.FS, options.FS.PathJoin(options.Directory, info.Name), func(output io.Writer) error {
@@ -50,6 +54,10 @@ func (t *Tree) writeTable(info TableInfo, partIndex int, source pageSource) (*ta
 		writer.write(make([]byte, -(int(writer.info.Size)+len(writer.fences))&(filterBlockBytes-1)))
 		writer.writeUnits(writer.fences, fenceBytes)
 		writer.writeUnits(writer.filter, filterBlockBytes)
+		if writer.hasLocalValue {
+			writer.info.BitmapKeyLimit, writer.info.BitmapRanges = writer.bitmap.keyLimit, writer.bitmap.ranges
+			writer.writeUnits(writer.bitmap.blocks, filterBlockBytes)
+		}
 		return writer.err
 	})
 	if err != nil {
@@ -66,7 +74,9 @@ func (w *tableWriter) writePage() {
 	if w.info.FilterBlockCount > 0 {
 		w.info.addToFilter(w.filter, keys)
 	}
+	w.bitmap.addKeys(keys)
 	encoded := w.page.encode(&w.buffer)
+	w.hasLocalValue = w.hasLocalValue || encoded[localFlagOffset]&hasLocalColumnFlag != 0
 	for _, value := range [...]uint64{keys[0], w.page.columns[numberColumn][0], uint64(w.info.Size), uint64(len(encoded))} {
 		w.fences = binary.LittleEndian.AppendUint64(w.fences, value)
 	}

@@ -64,6 +64,8 @@ type Options struct {
 	Seed uint64
 	// HasFilter gives each table a Bloom filter. FindEntries requires it.
 	HasFilter bool
+	// BitmapKeyLimit gives each large table with a LocalValue a bitmap of the keys below it, which must be dense.
+	BitmapKeyLimit uint64
 	// MemtableEntries is the expected size of a memtable at its flush.
 	MemtableEntries int
 	// Objects holds the cold part, in objects whose names start with ObjectPrefix.

@@ -6,7 +6,7 @@ import "github.com/pollard-pay/pollard/internal/platform/disk"
 type TableVerifier struct {
 	table *table
 	read  disk.RangeReader
-	// pageIndex and filterIndex are those of the next page and filter block.
+	// pageIndex and filterIndex are those of the next page, and of the next block of the filter or the bitmap.
 	pageIndex, filterIndex int
 }
 
@@ -22,11 +22,11 @@ func (v *TableVerifier) VerifyNext(stepBytes int) (isDone bool, err error) {
 	if v.pageIndex < t.pageCount {
 		err = v.verifyPages(stepBytes)
 	} else {
-		count := min(stepBytes/filterBlockBytes, t.FilterBlockCount-v.filterIndex)
+		count := min(stepBytes/filterBlockBytes, t.countBlocks()-v.filterIndex)
 		_, err = v.readUnits(t.filterOffset+v.filterIndex*filterBlockBytes, count, filterBlockBytes)
 		v.filterIndex += count
 	}
-	return v.pageIndex == t.pageCount && v.filterIndex == t.FilterBlockCount, err
+	return v.pageIndex == t.pageCount && v.filterIndex == t.countBlocks(), err
 }
 
 func (v *TableVerifier) verifyPages(stepBytes int) error {
