@@ -46,6 +46,8 @@ type election struct {
 	// quorumTime counts down to this leader's next check of its majority.
 	quorumTime       time.Duration
 	nextHandoverTick int
+	// electionTick is when this orderer learned of the newest leader.
+	electionTick int
 	// lastLeaderTerm is the newest term in which this orderer has known a leader.
 	lastLeaderID, lastLeaderTerm uint64
 	// earlyPreVote is the last one that raft ignored because this orderer still had its leader.
@@ -301,7 +303,7 @@ func (e *election) maybeHandOver() {
 	if e.tickCount < e.nextHandoverTick && !e.isStopping || e.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	if transferee, reason := e.succession.chooseTransferee(e.isStopping); transferee != nil {
+	if transferee, reason := e.succession.chooseTransferee(e.isStopping, e.tickCount-e.electionTick); transferee != nil {
 		e.logger.Info("handing over the ordering leadership", "to", transferee.name, "reason", reason)
 		e.nextHandoverTick = e.tickCount + minHandoverTicks
 		e.restartQuorumTimer()
@@ -317,7 +319,7 @@ func (e *election) handleRoleChange(role raft.StateType) {
 	}
 	e.restartQuorumTimer()
 	if leader, term := e.raft.getLeader(), e.raft.getTerm(); leader != nil && term > e.lastLeaderTerm {
-		e.lastLeaderTerm, e.earlyPreVote = term, nil
+		e.lastLeaderTerm, e.earlyPreVote, e.electionTick = term, nil, e.tickCount
 		e.metrics.elections.Inc()
 		e.logger.Info("ordering leader elected", "leader", leader.name, "term", term)
 	}

@@ -97,7 +97,10 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	mustYieldTo := func(candidate *peer) bool {
 		return m.verifier.IsOutnumbered() && m.verifier.IsDifferent(candidate.getIndex())
 	}
-	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig, mustYieldTo})
+	isLagging := func(candidate *peer) bool {
+		return candidate.digest.GetPosition().GetIndex() < m.raft.relay.getPastCommitIndex()
+	}
+	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig, mustYieldTo, isLagging})
 	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
 	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}

@@ -67,12 +67,20 @@ func (r *appendRelay) tick() {
 	}
 }
 
+// getPastCommitIndex returns the commit index of maxRelayLagTicks ago, or 0 before the first tick.
+func (r *appendRelay) getPastCommitIndex() uint64 {
+	if len(r.commitIndexes) == 0 {
+		return 0
+	}
+	return r.commitIndexes[0]
+}
+
 // updateRoutes changes as few routes as it can, since each change may reorder appends.
 func (r *appendRelay) updateRoutes() {
 	peers := r.raft.peers
 	var current []*peer
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if follower := peers.all[id-1]; follower != peers.self && !follower.silence.IsSilent() && progress.Match >= r.commitIndexes[0] {
+		if follower := peers.all[id-1]; follower != peers.self && !follower.silence.IsSilent() && progress.Match >= r.getPastCommitIndex() {
 			current = append(current, follower)
 		}
 	})

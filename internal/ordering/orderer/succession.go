@@ -13,6 +13,8 @@ const (
 	// minSlowTicks (600 ms) is how long a leader stays slow before it hands over. If all orderers slow down together, their
 	// reports follow within that time.
 	minSlowTicks = 24
+	// minLeadingTicks (5 s) precede a handover to a better zone, so that it does not prolong the failover that elected the leader.
+	minLeadingTicks = 200
 	// returnPenalty is the hysteresis of the zone preference: leadership moves to the zone only if its orderer would
 	// still not be slow with this much more latency.
 	returnPenalty = 20 * time.Millisecond
@@ -25,6 +27,9 @@ type succession struct {
 	getConfig func() *wire.Config
 	// mustYieldTo reports whether candidate has another state, and this orderer's is outnumbered. Only a leader fills an empty orderer.
 	mustYieldTo func(candidate *peer) bool
+	// isLagging reports whether candidate has yet to apply an entry that was committed a while ago. The leader takes no
+	// proposal until its transferee has the whole log.
+	isLagging func(candidate *peer) bool
 }
 
 func (s succession) isInLeaderZone(candidate *peer) bool {
@@ -35,6 +40,12 @@ func (s succession) isInLeaderZone(candidate *peer) bool {
 // isNearer reports whether candidate can lead, and is in a more central region than other.
 func (s succession) isNearer(candidate, other *peer) bool {
 	return chain.GetActiveVersion(s.getConfig()) >= version.V5 && s.peers.canLead(candidate) && candidate.location.isNearerThan(&other.location)
+}
+
+// isCentral reports whether no orderer is nearer than candidate, not even a silent one. Without the central region,
+// the distances say nothing about the time of a commit.
+func (s succession) isCentral(candidate *peer) bool {
+	return !slices.ContainsFunc(s.peers.all, func(other *peer) bool { return other.location.isNearerThan(&candidate.location) })
 }
 
 // listCandidates returns the orderers that can lead, best first: fast ones before slow ones, then those in the leader
@@ -84,7 +95,7 @@ func (s succession) mayWin(candidate *peer) bool {
 
 // chooseTransferee returns the orderer to which this one, the leader, should hand over and why, or nil. Except for an
 // exit or a divergence, only a stable orderer gets the leadership, which damps oscillation.
-func (s succession) chooseTransferee(isStopping bool) (transferee *peer, reason string) {
+func (s succession) chooseTransferee(isStopping bool, leadingTicks int) (transferee *peer, reason string) {
 	self := s.peers.self
 	for _, candidate := range s.listCandidates(self.id) {
 		switch {
@@ -96,10 +107,10 @@ func (s succession) chooseTransferee(isStopping bool) (transferee *peer, reason 
 		case !candidate.stability.IsStable():
 		case self.slowTicks >= minSlowTicks:
 			return candidate, "another orderer would commit much faster"
-		case s.isInLeaderZone(self) || s.peers.isSlow(candidate, returnPenalty):
+		case leadingTicks < minLeadingTicks || s.isInLeaderZone(self) || s.peers.isSlow(candidate, returnPenalty) || s.isLagging(candidate):
 		case s.isInLeaderZone(candidate):
 			return candidate, "another orderer is in the leader zone"
-		case s.isNearer(candidate, self) && candidate.location.isSettled() && self.location.isSettled():
+		case s.isNearer(candidate, self) && s.isCentral(candidate) && candidate.location.isSettled() && self.location.isSettled():
 			return candidate, "another orderer is in a more central region"
 		}
 	}
