@@ -37,7 +37,7 @@ An open escrow is `STATUS_UNKNOWN`. `STATUS_ACCEPTED` would tell a merchant that
 | A deadline while a block opens | Opening a block ends overdue escrows, after the leader has found the member's ID unused. It checks again, or it would execute a member without an escrow |
 | A block of format 4 | A paused leader can get the activation and an escrow together. That block does not consume it |
 | Freezes, overdrafts, the limit on debt | They apply when the escrow is funded. A return is a credit, and cannot fail |
-| A closed payee | Both steps check it. If it is closed between them, every member has `linked_operation_failed`, and none names the cause |
+| A closed payee | Both steps check it. If it is closed between them, every member has `linked_operation_failed`, and that member records the payee |
 | A payer that is closed with an open escrow | The return reaches it. To refuse the closure, its shard would need a message for each payout. Waiting until the deadline is not enough, since a return can be later |
 | Rejections rest on ordered state | An escrow is ordered before the coordinator consumes it, so a prediction adds it to the ordered state. A return releases a debit limit, so a rejection for a limit that has a hold or an escrow now waits for the inbox too |
 | Cancellations | The payer's shard answers with the escrow, and the node then cancels on the coordinator. Only the first knows whether the payer is a treasury account, so it checks the scope although the ID is used |

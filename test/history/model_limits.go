@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
@@ -39,6 +40,10 @@ func (m *model) applyDiversion(event *api.TransferEvent, overflowAccount uint64)
 	_, wasDiverted := m.diverted[payment]
 	paid := m.refundable[payment]
 	m.moveMoney(event)
+	entries := m.entries[transfer.From]
+	if index := slices.IndexFunc(entries, func(entry *api.Entry) bool { return getKey(entry) == payment.payment }); index >= 0 {
+		entries[len(entries)-1].ExternalId = entries[index].ExternalId
+	}
 	if kept := m.getVersion(transfer.From, event.Height).balance; transfer.From != m.cappedAccount || transfer.To != overflowAccount ||
 		wasDiverted || int64(transfer.Amount) > paid || kept < cappedBalance {
 		return fmt.Errorf("expected one diversion of at most the payment's %d, which leaves account %d with %d; it leaves %d", paid, m.cappedAccount, cappedBalance, kept)

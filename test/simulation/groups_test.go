@@ -83,6 +83,11 @@ func (m *model) applyGroup(entry *block.Entry, group []block.Operation) error {
 		}
 	}
 	for index := range executed {
+		// A sweep that was undone records no shortfall.
+		if member := &executed[index]; index < cause && member.Details.UpTo {
+			member.Details = new(*member.Details)
+			member.Details.Resolved.Shortfall += member.Amount - executor.computeDebit(member)
+		}
 		if err := executor.applyOperation(entry, &executed[index]); err != nil {
 			return fmt.Errorf("member %d: %w", index, err)
 		}

@@ -99,6 +99,10 @@ func (m *model) checkDiversion(height block.Height, recorded *block.Operation) e
 	}
 	m.unrecorded = m.unrecorded[1:]
 	m.addLines(height, recorded.From, &block.Credit{From: recorded.From, To: recorded.To, Amount: recorded.Amount})
+	if paid := m.records[recorded.GetDivertedPayment().Key]; paid != nil {
+		lines := m.statements[recorded.From]
+		lines[len(lines)-1].labels.ExternalID = paid.creditFields.ExternalID + paid.creditFields.InheritedExternalID
+	}
 	return nil
 }
 

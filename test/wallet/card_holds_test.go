@@ -237,6 +237,9 @@ func (c *cardTest) checkClosures() {
 	harness.RequireNoError(c, err)
 	receipts := c.submit(client.NewHoldAdjustment(hold, 101), client.NewHoldAdjustment(hold, 80), newOpenCapture(hold, 30))
 	c.requireReceipt(receipts[0], client.StatusRefused, "account_closed", fmt.Sprint("payee ", payee))
+	linked := newOpenCapture(hold, 40)
+	linked.Linked = true
+	c.requireReceipt(c.submit(linked, client.NewHoldAdjustment(hold, 50))[1], client.StatusRefused, "account_closed", "")
 	c.requireHold(hold, 50)
 	sweep := client.NewSweep(payee, 4)
 	sweep.Force = true

@@ -123,11 +123,13 @@ func describeRejection(answer *receipt.Receipt) string {
 		return DescribeUnknownAccount("to", answer.Account)
 	case block.ResultAssetMismatch:
 		return fmt.Sprintf("to %d has another asset than from", answer.Account)
-	case block.ResultExcessRepayment:
-		return describeClosedPayee(answer.Account)
+	case block.ResultExcessRepayment, block.ResultLinkedOperationFailed:
+		if answer.Account != 0 {
+			return describeClosedPayee(answer.Account)
+		}
 	default:
-		return ""
 	}
+	return ""
 }
 
 func describeClosedPayee(payee block.AccountID) string {

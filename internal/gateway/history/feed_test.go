@@ -41,13 +41,14 @@ func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCou
 	if kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindCancel {
 		details.Stage, details.EscrowAccount = block.StagePayout, largest
 	}
+	details.KeepOpen, details.UpTo = kind == block.KindCapture, kind == block.KindTransfer
 	for range legCount {
 		details.Legs = append(details.Legs, block.Leg{To: largest, Amount: largest})
 	}
 	operation := block.Operation{
 		Kind: kind, From: largest, To: largest, Amount: largest, Reference: strings.Repeat("r", text.referenceBytes), Caller: 1, Details: details,
 	}
-	if text.hasLabels && (kind <= block.KindRefund || kind.ResolvesDiversion()) {
+	if text.hasLabels && (kind <= block.KindRefund || kind == block.KindAdjustHold || kind.ResolvesDiversion()) {
 		details.Code, details.ExternalID = math.MaxUint16, strings.Repeat("x", text.externalIDBytes)
 	}
 	if !kind.HasID() {

@@ -36,6 +36,9 @@ type ResolvedFields struct {
 	UnknownPayee AccountID
 	// ForeignPayee is the payee that causes ResultAssetMismatch.
 	ForeignPayee AccountID
+	// ClosedPayee is the leader's verdict that this payee of a remote member has been closed since its escrow. It explains a
+	// ResultLinkedOperationFailed.
+	ClosedPayee AccountID
 	// These are the Labels that a capture or a refund lacks, and takes from its target. The external ID is an input from the leader.
 	InheritedCode       uint16
 	InheritedExternalID string
@@ -135,6 +138,10 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 28, name: "shortfall", limit: MaxAmount, kinds: 1 << KindTransfer, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.Shortfall },
+	},
+	{
+		tag: 29, name: "closed_payee", limit: math.MaxUint64, kinds: remoteKinds, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.ClosedPayee },
 	},
 	// The remaining rows are those of RemoteMember and EscrowTerms.
 	{

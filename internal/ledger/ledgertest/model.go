@@ -26,6 +26,8 @@ func (a *Account) addNet(amount int64) {
 type Payment struct {
 	block.Credit
 	Height block.Height
+	// Diverted is the key of the payment of a block.KindOverflow.
+	Diverted block.Key
 }
 
 // model is a second implementation of the ledger's rules, on maps, for all shards at once.

@@ -110,7 +110,7 @@ func (c *Chain) checkDiversions(recorded []block.Operation) {
 		}
 		shard := actual.From.Shard(ShardCount)
 		c.requests.divertedPayments[shard] = append(c.requests.divertedPayments[shard], actual.GetDivertedPayment())
-		c.model.payments = append(c.model.payments, Payment{Credit: credit, Height: c.model.height})
+		c.model.payments = append(c.model.payments, Payment{Credit: credit, Height: c.model.height, Diverted: expected[index].GetDivertedPayment().Key})
 	}
 }
 

@@ -123,7 +123,7 @@ func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoc
 	pending := Receipt{Status: StatusAccepted, Result: executed.Result, Shard: shard, Epoch: epoch, Number: number}
 	if executed.Result != block.ResultOK {
 		resolved := &executed.GetDetails().Resolved
-		pending.Status, pending.AsOfHeight, pending.Account = StatusRejectionPending, resolved.AsOfHeight, cmp.Or(resolved.UnknownPayee, resolved.ForeignPayee)
+		pending.Status, pending.AsOfHeight, pending.Account = StatusRejectionPending, resolved.AsOfHeight, cmp.Or(resolved.UnknownPayee, resolved.ForeignPayee, resolved.ClosedPayee)
 		if executed.Result == block.ResultExcessRepayment {
 			pending.Account = executed.To
 		}

@@ -131,6 +131,9 @@ func (s *State) returnEscrow(rejected *block.Operation, resolved *block.Resolved
 	return nil
 }
 
+// CountEscrows returns the number of open escrows.
+func (b *Builder) CountEscrows() int { return b.state.expiries.escrowCount }
+
 // LacksEscrow reports whether operation is a member in block.StagePayout whose escrow is not open. Such a member must not be executed.
 func (b *Builder) LacksEscrow(operation *block.Operation) bool {
 	return operation.GetStage() == block.StagePayout && !matchesEscrow(operation, new(b.findHold(operation.Key())))

@@ -8,6 +8,8 @@ type expiryIndex struct {
 	byPayer map[block.AccountID]*expiryQueue
 	// allPositions belongs to all, and the queues of byPayer share payerPositions.
 	allPositions, payerPositions slotPositions
+	// escrowCount counts the escrows among the holds. Each has an expiry.
+	escrowCount int
 }
 
 // slotPositions has, at the index of a hold's slot, its position in its queue plus 1, or else 0.
@@ -38,6 +40,9 @@ func (x *expiryIndex) addHold(slot uint64, open hold) {
 	if open.expiresAt == 0 {
 		return
 	}
+	if open.isEscrow() {
+		x.escrowCount++
+	}
 	for uint64(len(x.allPositions)) <= slot {
 		x.allPositions, x.payerPositions = append(x.allPositions, 0), append(x.payerPositions, 0)
 	}
@@ -51,11 +56,14 @@ func (x *expiryIndex) addHold(slot uint64, open hold) {
 	queue.addEntry(entry, x.payerPositions)
 }
 
-func (x *expiryIndex) removeHold(slot uint64) {
+func (x *expiryIndex) removeHold(slot uint64, open hold) {
 	if slot >= uint64(len(x.allPositions)) || x.allPositions[slot] == 0 {
 		return
 	}
-	payer := x.all.entries[x.allPositions[slot]-1].key.From
+	if open.isEscrow() {
+		x.escrowCount--
+	}
+	payer := open.key.From
 	x.all.removeSlot(slot, x.allPositions)
 	queue := x.byPayer[payer]
 	queue.removeSlot(slot, x.payerPositions)

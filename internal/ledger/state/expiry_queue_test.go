@@ -16,8 +16,8 @@ func TestExpiryQueuesStartWithTheEarliestHold(t *testing.T) {
 			open[slot] = hold{key: block.Key{From: 1 + block.AccountID(random.IntN(payerCount))}, expiresAt: block.Timestamp(random.IntN(50))}
 			index.addHold(slot, open[slot])
 		} else {
+			index.removeHold(slot, open[slot])
 			open[slot] = hold{}
-			index.removeHold(slot)
 		}
 		// The element at index 0 covers all payers.
 		var earliestSlots [1 + payerCount]uint64

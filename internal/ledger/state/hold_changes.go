@@ -134,9 +134,9 @@ func (h *hold) releaseAmount(payer *Account, amount uint64) {
 	h.amount -= amount
 }
 
-// GetIncrease returns by how much the request, a KindAdjustHold, would raise its hold now. That is 0 if the hold is not open.
-func (b *Builder) GetIncrease(adjustment *block.Operation) uint64 {
-	return b.computeNeededAmount([]block.Operation{*adjustment}, 0)
+// RaisesHold reports whether the last of members, a KindAdjustHold, would raise an open hold after the others.
+func (b *Builder) RaisesHold(members []block.Operation) bool {
+	return b.computeNeededAmount(members, len(members)-1) > 0
 }
 
 // computeNeededAmount returns the Amount of group[index] or, for an adjustment, its increase after the earlier members.

@@ -54,10 +54,20 @@ func TestHoldReleasesOnlyWhatTheDailySumHasOfIt(t *testing.T) {
 	}
 }
 
-func TestCheatingWithAHoldOrASweepIsRefused(t *testing.T) {
-	executeSweep := func(b *state.Builder) *block.Operation {
-		return b.Execute(&block.Operation{ID: block.OperationID{3}, From: 1, To: 2, Amount: richBalance, Details: &block.Details{RequestFields: block.RequestFields{UpTo: true}}})
+func executeSweep(builder *state.Builder) *block.Operation {
+	return builder.Execute(&block.Operation{ID: block.OperationID{3}, From: 1, To: 2, Amount: richBalance, Details: &block.Details{RequestFields: block.RequestFields{UpTo: true}}})
+}
+
+func TestRejectedSweepDoesNotRevealTheFunds(t *testing.T) {
+	builder := openCappedBlock(t)
+	executeHold(builder, 30)
+	builder.Execute(&block.Operation{Kind: block.KindFreeze, ID: block.OperationID{2}, From: 1})
+	if sweep := executeSweep(builder); sweep.Result != block.ResultFrozen || sweep.Details.Resolved != (block.Resolved{}) {
+		t.Errorf("the sweep has the result %s and %+v, expected account_frozen and nothing else", sweep.Result, sweep.Details.Resolved)
 	}
+}
+
+func TestCheatingWithAHoldOrASweepIsRefused(t *testing.T) {
 	for _, test := range []struct {
 		name, expected string
 		cheat          func(*state.Builder)

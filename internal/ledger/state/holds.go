@@ -154,7 +154,7 @@ func (s *State) freeSlot(slot uint64, open hold) {
 		delete(s.diversionSlots, open.key)
 	}
 	if s.expiries != nil {
-		s.expiries.removeHold(slot)
+		s.expiries.removeHold(slot, open)
 	}
 }
 

@@ -45,8 +45,7 @@ func (s *State) executeGroup(group []block.Operation, prepare func(*block.Operat
 		}
 		for other := range outcomes {
 			outcomes[other].result = block.ResultLinkedOperationFailed
-			s.copyAsOfHeight(&group[other], &outcomes[other].resolved)
-			if err := s.returnEscrow(&group[other], &outcomes[other].resolved); err != nil {
+			if err := s.completeRejection(&group[other], &outcomes[other].resolved); err != nil {
 				return nil, fmt.Errorf("linked operation %d: %w", other, err)
 			}
 		}

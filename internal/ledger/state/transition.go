@@ -131,12 +131,18 @@ func (o *outcome) compareRecorded(operation *block.Operation) error {
 // executeAlone runs a valid operation outside a group, and fills actual, which must be zero.
 func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err error) {
 	if operation.Details != nil && operation.Details.Link != (block.Link{}) {
-		actual.result = block.ResultLinkedOperationFailed
+		actual.result, actual.resolved.ClosedPayee = block.ResultLinkedOperationFailed, operation.Details.Resolved.ClosedPayee
 	} else if actual.result, err = s.executeOperation(operation, &actual.resolved); err != nil || actual.result == block.ResultOK {
 		return err
 	}
-	s.copyAsOfHeight(operation, &actual.resolved)
-	return cmp.Or(s.describeOpenHold(operation, &actual.resolved), s.returnEscrow(operation, &actual.resolved))
+	return cmp.Or(s.describeOpenHold(operation, &actual.resolved), s.completeRejection(operation, &actual.resolved))
+}
+
+// completeRejection runs for each rejected operation, after its effects are undone.
+func (s *State) completeRejection(rejected *block.Operation, resolved *block.Resolved) error {
+	resolved.Shortfall = 0 // Its evidence would show the payer's funds.
+	s.copyAsOfHeight(rejected, resolved)
+	return s.returnEscrow(rejected, resolved)
 }
 
 // copyAsOfHeight records the leader's input for an operation that is rejected or has a shortfall.

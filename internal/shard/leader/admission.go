@@ -265,7 +265,7 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 func (a *admission) checkPayees(forward *Forward, index int) verdict {
 	operation := &forward.Operations[index]
 	details := operation.GetDetails()
-	if operation.Kind == block.KindAdjustHold && a.builder.GetIncrease(operation) > 0 {
+	if operation.Kind == block.KindAdjustHold && a.builder.RaisesHold(forward.Operations[index-int(details.Link.Index):index+1]) {
 		return a.checkPayee(a.builder.GetHoldPayee(details.Target), false)
 	}
 	// A hold's payee is paid even if it has been closed since.

@@ -42,7 +42,12 @@ func (e *executor) returnEscrows(g *group, answers []receipt.Receipt) progress {
 		return needsBudget
 	}
 	for _, position := range positions {
-		answers[position] = e.sealer.executeOperation(&operations[position], current.Forward) // It rejects a lone member.
+		member := operations[position]
+		if answers[position].Refusal == receipt.RefusalAccountClosed {
+			member.Details = new(*member.Details)
+			member.Details.Resolved.ClosedPayee = answers[position].Account
+		}
+		answers[position] = e.sealer.executeOperation(&member, current.Forward) // It rejects a lone member.
 	}
 	return decided
 }

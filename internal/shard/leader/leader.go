@@ -341,11 +341,14 @@ type Summary struct {
 	// StalledNumber is that block if Age is above its cap, and otherwise 0. StalledOn says what it waits for.
 	StalledNumber block.Number
 	StalledOn     string
+	// EscrowCount counts the open escrows of the tentative state.
+	EscrowCount int
 }
 
 // Summarize describes the backlog.
 func (l *Leader) Summarize() Summary {
 	summary := Summary{UnorderedCount: len(l.backlog.listUnordered()), Age: l.backlog.getAge(), ConfigVersion: l.env.View.Config.GetVersion()}
+	summary.EscrowCount = l.sealer.builder.CountEscrows()
 	if len(l.backlog.blocks) == 0 {
 		return summary
 	}

@@ -194,7 +194,7 @@ func TestAccountRangesSumToTheSupply(t *testing.T) {
 
 func (f *fixture) listExpectedEntries(query *wire.StatementQuery, height block.Height) (entries []*wire.StatementEntry) {
 	account := block.AccountID(query.GetAccount())
-	balance := int64(f.Snapshots[0].Accounts[account].Balance)
+	balance, externalIDs := int64(f.Snapshots[0].Accounts[account].Balance), map[block.Key]string{}
 	for _, payment := range f.Payments() {
 		if payment.From != account && payment.To != account || payment.Height > height {
 			continue
@@ -206,6 +206,10 @@ func (f *fixture) listExpectedEntries(query *wire.StatementQuery, height block.H
 		}
 		if payment.From == account {
 			entry.Amount = -entry.Amount
+		}
+		externalIDs[payment.Key()] = entry.ExternalId
+		if payment.Kind == block.KindOverflow && payment.From == account {
+			entry.ExternalId = externalIDs[payment.Diverted]
 		}
 		if payment.From.Shard(shardCount) == account.Shard(shardCount) {
 			entry.Timestamp = uint64(f.Blocks[payment.Height-1].Entry.Timestamp)

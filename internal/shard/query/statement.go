@@ -266,15 +266,47 @@ func (s *statementScan) addBlockPart(part *store.BlockPart) {
 	for index, segment := range part.Segments {
 		s.addCredits(segment.InboxSegment, part.SegmentTimes[index])
 	}
+	var externalIDs map[block.Key]string
 	for index := range part.Operations {
 		operation := &part.Operations[index]
 		operation.VisitPayments(func(to block.AccountID, amount uint64) {
-			if operation.GetDebitedAccount() == s.account || to == s.account {
-				payment := operation.NewCredit(to, amount)
-				s.addPayment(&payment, part.Height, part.Timestamp)
+			if operation.GetDebitedAccount() != s.account && to != s.account {
+				return
+			}
+			payment := operation.NewCredit(to, amount)
+			if operation.Kind == block.KindOverflow && operation.From == s.account {
+				if externalIDs == nil {
+					externalIDs = s.listExternalIDs(part)
+				}
+				details := payment.GetDetails()
+				details.Fields.InheritedExternalID = externalIDs[operation.GetDivertedPayment().Key]
+				payment.SetDetails(details)
+			}
+			s.addPayment(&payment, part.Height, part.Timestamp)
+		})
+	}
+}
+
+// listExternalIDs returns those of the payments that the account has received in part. The record of a diversion has no text, but
+// is in the block of its credit, so the search finds both.
+func (s *statementScan) listExternalIDs(part *store.BlockPart) map[block.Key]string {
+	externalIDs := make(map[block.Key]string)
+	for _, segment := range part.Segments {
+		for index := range segment.Credits {
+			if credit := &segment.Credits[index]; credit.To == s.account {
+				externalIDs[credit.Key()] = credit.GetLabels().ExternalID
+			}
+		}
+	}
+	for index := range part.Operations {
+		operation := &part.Operations[index]
+		operation.VisitPayments(func(to block.AccountID, _ uint64) {
+			if to == s.account {
+				externalIDs[operation.Key()] = operation.GetLabels().ExternalID
 			}
 		})
 	}
+	return externalIDs
 }
 
 // addCredits takes the segment's ordering time, or 0. An entry keeps that 0 unless the height is recent.

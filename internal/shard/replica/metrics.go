@@ -50,6 +50,9 @@ var shardGauges = []struct {
 	{"inbox_lag", "Ordered credits that no ordered block has consumed.", func(env *environment, _ *leader.Summary) float64 {
 		return float64(env.getStatus().InboxEnd - env.getStatus().InboxCursor)
 	}},
+	{"open_escrows", "Escrows that await the outcome of their linked group.", func(_ *environment, summary *leader.Summary) float64 {
+		return float64(summary.EscrowCount)
+	}},
 	{"missing_copies", "Replicas that are unreachable or lack ordered blocks.", countMissingCopies},
 	{"state_only_copies", "Replicas that store new blocks, but have not yet copied the history.", countStateOnlyCopies},
 }
