@@ -46,3 +46,8 @@ The model had a mistake that its scenarios did not reach. It did not lower the c
 - The ID index lists only a hold's ending under its key. With every change there, each lookup of a hold, and each capture that inherits its text, would read all earlier changes. So a lookup cannot tell what a hold reserves now,
   and the live page no longer shows what a capture has released. Captures that leave the hold open are terms of the search instead.
 - An increase for a payee that has been closed is refused, as a new hold is. Captures still reach it.
+
+## Cost
+
+`BenchmarkBlock` with 625,000 accounts and 1,500 plain transfers, on one core of an idle AMD EPYC, six alternating runs each: a block took 6.13 ms before and 6.14 ms after (medians; 5.95 to 8.15, and 5.94 to 6.68).
+Its execution alone rose from 369 to 379 ns a transfer. On a busy machine, 30 pairs differed by −3% in their minima and by +3% in their medians, which decided nothing.
