@@ -185,8 +185,8 @@ func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, erro
 
 // sumIncomingOf returns the incoming amounts by account index, at least for indexes.
 func (r *reader) sumIncomingOf(indexes []uint64) (map[uint64]uint64, error) {
-	if r.view.Incoming != nil && r.number == r.view.Number {
-		return r.sumIndexedIncoming(indexes), nil
+	if sums, isCovered := r.view.Window.sumIncoming(r.height, indexes); isCovered {
+		return sums, nil
 	}
 	// Most credits are for other accounts. This one-hash Bloom filter skips them without a map lookup.
 	var filter accountFilter

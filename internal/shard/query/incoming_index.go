@@ -2,8 +2,8 @@ package query
 
 import "github.com/pollard-pay/pollard/internal/ledger/block"
 
-// IncomingIndex holds the sums of one replica's inbox by payee, so that a read need not scan the inbox. Only
-// reads and rejections update it, so it costs nothing on a replica without them. The zero value is empty. It is not safe
+// IncomingIndex holds the sums of one replica's inbox by payee, so that a leader's rejection need not scan the inbox. Only
+// rejections update it, so it costs nothing on a replica without them. The zero value is empty. It is not safe
 // for concurrent use.
 type IncomingIndex struct {
 	// sums covers exactly these segments.
@@ -53,31 +53,8 @@ func (x *IncomingIndex) shouldRebuild(inbox []block.InboxSegment) bool {
 	return gain >= 0
 }
 
-// GetSums returns the sums of inbox, which is not older than that of any earlier call or read. They are valid until the next.
+// GetSums returns the sums of inbox, which is not older than that of any earlier call. They are valid until the next.
 func (x *IncomingIndex) GetSums(inbox []block.InboxSegment) map[block.AccountID]uint64 {
 	x.advanceTo(inbox)
 	return x.sums
-}
-
-// sumIndexedIncoming is sumIncoming through the view's index, for a reader at the view's newest block.
-func (r *reader) sumIndexedIncoming(indexes []uint64) map[uint64]uint64 {
-	view := &r.view
-	inboxSums := view.Incoming.GetSums(view.Inbox)
-	var sums map[uint64]uint64
-	for _, index := range indexes {
-		if sum := inboxSums[view.Store.GetAccountID(index)]; sum != 0 {
-			if sums == nil {
-				sums = make(map[uint64]uint64)
-			}
-			sums[index] = sum
-		}
-	}
-	for position := len(view.Inbox) - 1; sums != nil && position >= 0 && view.Inbox[position].Height > r.height; position-- {
-		for _, credit := range view.Inbox[position].Credits {
-			if index := credit.To.Index(view.ShardCount); sums[index] != 0 {
-				sums[index] -= credit.Amount
-			}
-		}
-	}
-	return sums
 }

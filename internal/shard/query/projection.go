@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
@@ -27,22 +29,52 @@ func (r *reader) projectExcess(accounts []state.Account, getIndex func(position 
 	if len(limited) == 0 {
 		return nil, nil
 	}
-	timestamp, err := source.GetTimestampAt(r.number)
+	timestamp, err := r.getTimestamp()
 	if err != nil {
 		return nil, err
 	}
 	projection := state.NewProjection(rules, timestamp)
+	indexes := make([]uint64, 0, len(limited))
 	for _, position := range limited {
 		index := getIndex(position)
+		indexes = append(indexes, index)
 		projection.AddPayee(source.GetAccountID(index), block.GetIndexAsset(index), &accounts[position])
 	}
-	err = r.visitIncoming(projection.AddSegment)
+	err = r.visitIncomingOf(indexes, projection.AddSegment)
 	excess := make(map[uint64]uint64, len(limited))
-	for _, position := range limited {
-		index := getIndex(position)
+	for _, index := range indexes {
 		excess[index] = projection.GetExcess(source.GetAccountID(index))
 	}
 	return excess, err
+}
+
+// getTimestamp returns that of the state at the reader's height.
+func (r *reader) getTimestamp() (block.Timestamp, error) {
+	if newest, _, _ := r.view.Window.findBlock(r.height); newest.timestamp != 0 {
+		return newest.timestamp, nil
+	}
+	return r.view.Store.GetTimestampAt(r.number)
+}
+
+// visitIncomingOf is visitIncoming for a state.Projection of the accounts at indexes. It may omit all that the projection ignores.
+func (r *reader) visitIncomingOf(indexes []uint64, visit func(block.InboxSegment)) error {
+	var found []windowCredit
+	if !r.view.Window.visitIncoming(r.height, indexes, func(credit *windowCredit) { found = append(found, *credit) }) {
+		return r.visitIncoming(visit)
+	}
+	segment := block.InboxSegment{Credits: make([]block.Credit, 1)}
+	var payee block.AccountID
+	for position, credit := range slices.Backward(found) {
+		if position == len(found)-1 || credit.accountIndex != found[position+1].accountIndex {
+			payee = r.view.Store.GetAccountID(uint64(credit.accountIndex))
+		}
+		segment.Credits[0] = block.Credit{To: payee, Amount: credit.amount, Kind: credit.kind}
+		if credit.isForced {
+			segment.Credits[0].SetDetails(block.CreditDetails{Fields: block.Fields{ResolvedFields: block.ResolvedFields{IsForced: true}}})
+		}
+		visit(segment)
+	}
+	return nil
 }
 
 func (r *reader) getRulesVersion() (uint64, error) {

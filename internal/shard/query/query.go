@@ -14,11 +14,13 @@ import (
 )
 
 const (
-	// maxCheapWork limits the accounts that a query visits on the shard's loop.
-	maxCheapWork = 8192
-	// maxCheapCredits limits the inbox of such a query, whose IncomingIndex may have to add all of it. A shard whose blocks
-	// are full of credits has up to three blocks of them there.
-	maxCheapCredits = 4 * block.MaxWeight
+	// maxCheapWork limits the accounts that a query visits on the shard's loop. One below the store's tip takes
+	// earlierBlockWork times as long.
+	maxCheapWork     = 8192
+	earlierBlockWork = 8
+	// maxCheapCredits limits the credits that such a query may have to visit, if its accounts have all of them. A shard whose
+	// blocks are full of credits has up to three blocks of them in its inbox.
+	maxCheapCredits = (windowBlocks + 4) * block.MaxWeight
 )
 
 // View is an immutable description of a replica that has applied the chain up to Height. The store
@@ -32,8 +34,8 @@ type View struct {
 	Number block.Number
 	// Inbox has the segments ordered up to Height that the blocks up to Number have not consumed.
 	Inbox []block.InboxSegment
-	// Incoming is optional. Answer modifies it, so only a query on the shard's loop may have it.
-	Incoming *IncomingIndex
+	// Window is optional. It has applied the chain at least up to Height.
+	Window *InboxWindow
 }
 
 // reader reads a view at one height.
@@ -97,16 +99,17 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 	return answer, err
 }
 
-// IsCheap reports whether Answer would read a little memory and no disk.
+// IsCheap reports whether Answer would read a little memory and no disk. It must be called on the store's loop.
 func IsCheap(view View, height block.Height, request *wire.ShardQuery) bool {
-	if request.GetAccounts() == nil {
+	newest, creditCount, isCovered := view.Window.findBlock(height)
+	if request.GetAccounts() == nil || !isCovered || creditCount > maxCheapCredits {
 		return false
 	}
-	creditCount := 0
-	for index := 0; index < len(view.Inbox) && creditCount <= maxCheapCredits; index++ {
-		creditCount += len(view.Inbox[index].Credits)
+	accountCount := len(request.GetAccounts().GetIndexes())
+	if newest.number == view.Store.Tip().Header.Number {
+		return accountCount <= maxCheapWork
 	}
-	return len(request.GetAccounts().GetIndexes()) <= maxCheapWork && creditCount <= maxCheapCredits && view.isAtStoreTip(height)
+	return accountCount*earlierBlockWork <= maxCheapWork && newest.timestamp != 0 && view.Store.HasChangesInMemory(newest.number)
 }
 
 func (v *View) isAtStoreTip(height block.Height) bool {
@@ -117,6 +120,9 @@ func (v *View) isAtStoreTip(height block.Height) bool {
 func (v *View) findNumber(height block.Height) (block.Number, error) {
 	if height == v.Height || v.isAtStoreTip(height) {
 		return v.Number, nil
+	}
+	if newest, _, isCovered := v.Window.findBlock(height); isCovered {
+		return newest.number, nil
 	}
 	return v.Store.FindNumber(height)
 }

@@ -37,7 +37,7 @@ type fixture struct {
 	stores     [shardCount]*store.Store
 	location   *storetest.Location
 	viewHeight block.Height
-	incoming   [shardCount]*IncomingIndex
+	windows    [shardCount]*InboxWindow
 }
 
 func newFixture(t *testing.T, blockCount int) *fixture {
@@ -85,7 +85,7 @@ func (f *fixture) getView(shard block.ShardID) View {
 	snapshot := &f.Snapshots[f.viewHeight]
 	return View{
 		Store: f.stores[shard].WithContext(f.t.Context()), Shard: shard, ShardCount: shardCount, Height: f.viewHeight,
-		Number: snapshot.Numbers[shard], Inbox: snapshot.Inboxes[shard], Incoming: f.incoming[shard],
+		Number: snapshot.Numbers[shard], Inbox: snapshot.Inboxes[shard], Window: f.windows[shard],
 	}
 }
 
@@ -150,13 +150,10 @@ func TestAccountsMatchTheModelAtEveryHeight(t *testing.T) {
 	for _, f.viewHeight = range []block.Height{0, 1, 77, 200} {
 		checkHeights(0)
 	}
-	for _, step := range []block.Height{1, 3, 17} {
-		for shard := range f.incoming {
-			f.incoming[shard] = new(IncomingIndex)
-		}
-		for f.viewHeight = 0; f.viewHeight <= f.Height(); f.viewHeight += step {
-			checkHeights(f.viewHeight - min(f.viewHeight, 4))
-		}
+	// A window may have started at any height, and may be ahead of the view.
+	for f.viewHeight = 0; f.viewHeight <= f.Height(); f.viewHeight++ {
+		f.setWindows(f.viewHeight/17*17*(f.viewHeight%2), min(f.Height(), f.viewHeight+f.viewHeight%5))
+		checkHeights(f.viewHeight - min(f.viewHeight, 8))
 	}
 }
 
@@ -284,22 +281,6 @@ func TestBodiesAndPaths(t *testing.T) {
 				t.Fatalf("the path of operation %d of height %d is wrong, or is served at the height before", position, height)
 			}
 		}
-	}
-}
-
-func TestOnlySmallReadsAtTheTipAreCheap(t *testing.T) {
-	f := newFixture(t, 30)
-	newRequest := func(count int) *wire.ShardQuery {
-		return &wire.ShardQuery{Query: &wire.ShardQuery_Accounts{Accounts: &wire.AccountsQuery{Indexes: make([]uint64, count)}}}
-	}
-	view := f.getView(0)
-	f.viewHeight = 5
-	actual := [...]bool{
-		IsCheap(view, 30, newRequest(1)), IsCheap(view, 5, newRequest(1)), IsCheap(view, 30, newRequest(maxCheapWork+1)),
-		IsCheap(f.getView(0), 5, newRequest(1)), IsCheap(view, 30, &wire.ShardQuery{}),
-	}
-	if expected := [5]bool{true}; actual != expected {
-		t.Fatalf("IsCheap gives %v, expected %v", actual, expected)
 	}
 }
 

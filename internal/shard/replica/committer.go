@@ -113,6 +113,7 @@ func (c *committer) publishAppliedState() {
 	c.noSourceTick = 0
 	c.storage.applied = query.View{
 		Store: current, Shard: env.Shard, ShardCount: len(env.view.Shards), Height: env.view.Height, Number: status.Number, Inbox: env.inbox,
+		Window: env.inboxWindow,
 	}
 	c.onCaughtUp()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/election"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // environment is what all parts of a replica read: the chain, the shard's other members and the node.
@@ -24,6 +25,7 @@ type environment struct {
 	view        *chain.View
 	inbox       []block.InboxSegment
 	inboxCursor uint64
+	inboxWindow *query.InboxWindow
 
 	// voters and learners follow the placement, and include own. learners include its history holders. All are as of the last step of the election.
 	own              peers.Member
@@ -67,6 +69,7 @@ func (e *environment) applyUpdate(update *client.Update, onEntry func(*block.Ent
 	if update.Snapshot != nil {
 		// The snapshot is shared, so the first append must copy.
 		e.inbox, e.inboxCursor = slices.Clip(update.Snapshot.Inboxes[e.Shard]), e.getStatus().InboxCursor
+		e.inboxWindow = query.NewInboxWindow(len(e.view.Shards), e.view.Height, e.getStatus().Number, e.inboxCursor, e.inbox)
 	}
 	for _, event := range update.Events {
 		switch ordered := event.Block; {
@@ -77,6 +80,7 @@ func (e *environment) applyUpdate(update *client.Update, onEntry func(*block.Ent
 			for ; e.inboxCursor < ordered.Entry.Header.InboxCursor; e.inbox = e.inbox[1:] {
 				e.inboxCursor += uint64(len(e.inbox[0].Credits))
 			}
+			e.inboxWindow.AddBlock(&ordered.Entry)
 			onEntry(&ordered.Entry)
 		}
 	}
@@ -94,6 +98,7 @@ func (e *environment) receiveCredits(ordered *chain.OrderedBlock) {
 		panic(fmt.Sprintf("segment for shard %d at height %d is pruned, but the node hosts that shard", e.Shard, ordered.Entry.Height))
 	}
 	e.inbox = append(e.inbox, block.InboxSegment{Height: ordered.Entry.Height, Credits: credits})
+	e.inboxWindow.AddSegment(e.inbox[len(e.inbox)-1])
 }
 
 // refreshMembers reads the monitor. status is this replica's.

@@ -25,7 +25,6 @@ type reader struct {
 	// requests has those that wait for something, so that a cancellation finds them.
 	requests map[requestKey]*readRequest
 	waiters  []heightWaiter
-	incoming query.IncomingIndex
 }
 
 type requestKey struct {
@@ -167,7 +166,6 @@ func (r *reader) handleQueryRequest(from string, message *wire.QueryRequest) {
 		case err != nil:
 			finish(err)
 		case query.IsCheap(view, height, message.GetQuery()):
-			view.Incoming = &r.incoming
 			r.env.Loop.RecordWork(len(message.GetQuery().GetAccounts().GetIndexes()))
 			answer, answerErr = query.Answer(view, height, message.GetQuery())
 			finish(nil)

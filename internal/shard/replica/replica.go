@@ -118,7 +118,6 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.standby = &standby{env: r.env, storage: r.storage}
 	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
 	r.reader = &reader{env: r.env, storage: r.storage, tenure: r.tenure, requests: make(map[requestKey]*readRequest)}
-	r.tenure.incoming = &r.reader.incoming
 	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.tenure.releaseBlock, onCommitted: r.tenure.followBlock, onCaughtUp: r.handleCaughtUp}
 	r.candidate = &candidate{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, standby: r.standby, tenure: r.tenure}
 	r.standby.onIdle, r.storage.onSave = r.handleStandbyIdle, r.committer.advance

@@ -16,12 +16,11 @@ import (
 // tenure is this replica's hold on the shard's epoch: it loads the leader when the chain grants one, and resigns for a
 // successor or after a refused block. adoption.go fetches the adopted blocks, forwards.go passes operations in and receipts out, and leader_io.go carries out the leader's effects.
 type tenure struct {
-	env     *environment
-	storage *storage
-	cache   *blockCache
-	standby *standby
-	// incoming is the reader's.
-	incoming *query.IncomingIndex
+	env      *environment
+	storage  *storage
+	cache    *blockCache
+	standby  *standby
+	incoming query.IncomingIndex
 	// onChange is called after a resignation.
 	onChange func()
 
