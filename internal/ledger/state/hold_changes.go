@@ -102,9 +102,9 @@ func (s *State) increaseHold(open *hold, payer *accountUpdate, amount uint64) bl
 		return result
 	}
 	for kind, serial := range s.markCounters(payer) {
-		switch {
-		case serial == open.counted[kind]:
-		case serial == 0:
+		switch serial {
+		case open.counted[kind]:
+		case 0:
 			open.uncounted[kind] += amount
 		default:
 			open.counted[kind], open.uncounted[kind] = serial, open.amount
