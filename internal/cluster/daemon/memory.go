@@ -14,6 +14,9 @@ const (
 	// maxUnscannedHeadroomBytes limits the headroom that account arrays and indexes earn. The collector does
 	// not scan them, so more would only cost memory and page faults. See journal/memory.md.
 	maxUnscannedHeadroomBytes = 512 << 20
+	// A process that allocates quickly gets the headroom for targetGCInterval, up to half of its live heap. Its rate is a moving
+	// average over that time too.
+	targetGCInterval = 4 * time.Second
 	// minLiveBytes is the heap size below which the runtime's goal no longer shrinks.
 	minLiveBytes   = 4 << 20
 	gcTuneInterval = 100 * time.Millisecond
@@ -23,16 +26,28 @@ const (
 // process with a small heap that receives blocks would collect many times a second.
 var gcHeadroomBytes = map[wire.Role]uint64{wire.RoleOrderer: 64 << 20, wire.RoleNode: 256 << 20, wire.RoleProver: 64 << 20}
 
-// tuneGarbageCollector adapts the collector's percentage to the live heap, unless GOGC is set.
+// computeGCHeadroom returns the bytes that a process may allocate between two collections.
+func computeGCHeadroom(role wire.Role, liveBytes, scannedBytes uint64, allocatedBytesPerSecond float64) uint64 {
+	unscannedLimit := max(maxUnscannedHeadroomBytes, uint64(allocatedBytesPerSecond*targetGCInterval.Seconds()))
+	return max(gcHeadroomBytes[role], min(liveBytes/2, unscannedLimit), scannedBytes/2)
+}
+
+// tuneGarbageCollector adapts the collector's percentage to the live heap and the rate of allocation, unless GOGC is set.
 func tuneGarbageCollector(loop eventloop.Loop, role wire.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	sample, currentPercent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}, 0
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var currentPercent int
+	var allocatedBytes uint64
+	var allocatedBytesPerSecond float64
 	eventloop.Repeat(loop, gcTuneInterval, func() bool {
 		metrics.Read(sample)
-		liveBytes, scannedBytes := max(sample[0].Value.Uint64(), minLiveBytes), sample[1].Value.Uint64()
-		headroomBytes := max(gcHeadroomBytes[role], min(liveBytes/2, maxUnscannedHeadroomBytes), scannedBytes/2)
+		newBytes := sample[2].Value.Uint64() - allocatedBytes
+		allocatedBytes += newBytes
+		allocatedBytesPerSecond += (float64(newBytes) - allocatedBytesPerSecond*gcTuneInterval.Seconds()) / targetGCInterval.Seconds()
+		liveBytes := max(sample[0].Value.Uint64(), minLiveBytes)
+		headroomBytes := computeGCHeadroom(role, liveBytes, sample[1].Value.Uint64(), allocatedBytesPerSecond)
 		percent := max(1, int(100*headroomBytes/liveBytes))
 		// SetGCPercent stops the world, so a change below a quarter is skipped.
 		if 4*max(percent-currentPercent, currentPercent-percent) > percent {
