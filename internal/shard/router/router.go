@@ -28,8 +28,10 @@ const (
 	MaxBatchSize = receipt.MaxEncodedCount
 	// TickInterval is the resolution of timeouts and retries.
 	TickInterval = 25 * time.Millisecond
-	// maxScanInterval bounds how long a cancelled submission lives on.
-	maxScanInterval = time.Second
+	// sweepInterval is the time between two searches for cancelled submissions, and the age from which they include one.
+	sweepInterval = time.Second
+	// maxScanInterval separates the scans of all submissions while none has a deadline or a retry.
+	maxScanInterval = time.Minute
 	// firstRetryDelay is the least wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
 	// replica is not sent more work.
 	firstRetryDelay = 200 * time.Millisecond
@@ -76,6 +78,8 @@ type Router struct {
 	// scanTime is at or before the next deadline of any submission, and the next retry of any that is not in forwards.
 	// forwardRetryTime is at or before the next retry of those that are.
 	scanTime, forwardRetryTime time.Time
+	// sweepTime is that of the next search for cancelled submissions.
+	sweepTime time.Time
 	// maxRetryDelay is that of the last tick.
 	maxRetryDelay time.Duration
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.

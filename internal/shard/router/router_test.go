@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -91,5 +92,30 @@ func TestAnsweredForwardCausesNoScanAndALostOneIsResent(t *testing.T) {
 	submitAndWait(false)
 	if len(network.ids) != 3 {
 		t.Errorf("%d forwards were sent, expected two and one resend", len(network.ids))
+	}
+}
+
+func TestSweepEndsAnOldCancelledSubmissionAndKeepsARecentOne(t *testing.T) {
+	scheduler, network := simulator.NewScheduler(1), &forwardRecorder{}
+	loop := scheduler.NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	r.Tick(loop.Now())
+	ctx, cancel := context.WithCancel(t.Context())
+	var endedIndexes []int
+	for index := range int32(2) {
+		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{index}, receipt.Options{Timeout: time.Hour, Context: ctx},
+			func(updates []receipt.Update) { endedIndexes = append(endedIndexes, updates[0].Index) })
+		accepted := receipt.Update{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 1}}
+		r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[index], Updates: receipt.EncodeUpdates([]receipt.Update{accepted})})
+		scheduler.RunFor(sweepInterval * 3 / 4)
+	}
+	cancel()
+	for _, expected := range [][]int{{0}, {0, 1}} {
+		r.Tick(loop.Now())
+		if !slices.Equal(endedIndexes, expected) || len(r.submissions) != 2-len(expected) {
+			t.Fatalf("the submissions %v have ended and %d remain, expected the end of %v", endedIndexes, len(r.submissions), expected)
+		}
+		scheduler.RunFor(sweepInterval)
 	}
 }

@@ -46,7 +46,7 @@ type submission struct {
 	callerCount *int
 
 	// The newest forward has forwardID and holds the operations at forwardedPositions, or all if that is
-	// nil. forwardedCount of them were unanswered then. It is repeated at retryTime.
+	// nil. forwardedCount of them were unanswered then. It is repeated at retryTime. forwardID is 0 once it is answered.
 	forwardID          uint64
 	forwardedCount     int
 	forwardedPositions []int
@@ -202,8 +202,9 @@ func (r *Router) queueUpdate(current *submission, position int, answer *receipt.
 }
 
 func (r *Router) flushUpdates(current *submission) {
-	if current.unansweredCount == 0 {
+	if current.unansweredCount == 0 && current.forwardID != 0 {
 		delete(r.forwards, current.forwardID)
+		current.forwardID = 0
 	}
 	if len(r.updateBuffer) > 0 {
 		current.deliver(r.updateBuffer)
@@ -279,17 +280,36 @@ func (r *Router) isQueuedAtLeader(current *submission, now time.Time) bool {
 	return isTimedOut && r.oldestAnsweredID <= current.forwardID && now.Sub(r.oldestAnsweredTime) < firstRetryDelay
 }
 
-// tickSubmissions handles timeouts and retries. Most ticks have none, and skip the scan.
+// tickSubmissions handles timeouts, retries and cancellations. Most ticks have none, and read no submission.
 func (r *Router) tickSubmissions(now time.Time) {
 	for len(r.submissions) > 0 && r.submissions[0].isFinished() {
 		r.submissions[0], r.submissions = nil, r.submissions[1:]
 	}
-	if !r.isScanDue(now) {
+	scanned := r.submissions
+	switch {
+	case r.isScanDue(now):
+		r.scanTime = now.Add(maxScanInterval)
+	case !now.Before(r.sweepTime):
+		// Most submissions end before they are that old, whether or not they are cancelled.
+		isRecent := func(current *submission) bool {
+			return !current.isFinished() && now.Sub(current.startTime) < sweepInterval
+		}
+		if index := slices.IndexFunc(scanned, isRecent); index >= 0 {
+			scanned = scanned[:index]
+		}
+	default:
 		return
 	}
-	r.scanTime = now.Add(maxScanInterval)
-	hasAbandoned := false
-	for _, current := range r.submissions {
+	r.sweepTime = now.Add(sweepInterval)
+	if r.scanSubmissions(scanned, now) {
+		r.pruneWatches()
+	}
+	unfinished := slices.DeleteFunc(scanned, (*submission).isFinished)
+	r.submissions = slices.Delete(r.submissions, len(unfinished), len(scanned))
+}
+
+func (r *Router) scanSubmissions(submissions []*submission, now time.Time) (hasAbandoned bool) {
+	for _, current := range submissions {
 		switch _, isEnded := current.checkInterruption(); {
 		case current.isFinished():
 		case !now.Before(current.deadline) || isEnded:
@@ -303,8 +323,5 @@ func (r *Router) tickSubmissions(now time.Time) {
 		}
 		r.scheduleScan(current)
 	}
-	r.submissions = slices.DeleteFunc(r.submissions, (*submission).isFinished)
-	if hasAbandoned {
-		r.pruneWatches()
-	}
+	return hasAbandoned
 }

@@ -149,7 +149,7 @@ func TestFenceHoldsAndEndsSubmissions(t *testing.T) {
 	}
 	requireAfterScan := func(forwardCount int, expected ...receipt.Status) {
 		t.Helper()
-		scheduler.RunFor(maxScanInterval)
+		scheduler.RunFor(sweepInterval)
 		if r.Tick(loop.Now()); len(network.ids) != forwardCount || !slices.Equal(statuses, expected) {
 			t.Fatalf("got %d forwards and the statuses %v, expected %d and %v", len(network.ids), statuses, forwardCount, expected)
 		}
