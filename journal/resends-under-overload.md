@@ -33,7 +33,7 @@ and the server reset 28,000 streams in one second. Without resends it also cut t
 
 **A decision lasts for one read of one connection,** 64 KiB at most. The shedder sees one time and one delay for all of it anyway, and a revocation needs no invalidation.
 
-**Refusals yield** to the connection's other responses for up to a second, and leave it a quarter of its streams. A refusal whose request has not ended becomes an ordinary call, so the rules for lingering exist once.
+**Refusals yield** to the connection's other responses for up to a second, and leave it a quarter of its streams. A refusal whose request has not ended after 40 ms becomes an ordinary call, so the rules for lingering exist once. Without that wait, `h2load` had up to 2,658 streams reset in 3 s, since it sends all headers first. With it, three runs had none.
 
 ## On 32 cores
 

@@ -16,6 +16,8 @@ const (
 	refusalBurst, maxRefusalDelay = 250 * time.Millisecond, time.Second
 	// refusalInterval is the precision of those delays.
 	refusalInterval = 2 * time.Millisecond
+	// requestEndDelay is how long a due refusal waits for the end of its request. Many clients send the headers of all their calls first.
+	requestEndDelay = 40 * time.Millisecond
 	// maxShedStreams limits the queues of a loop to about maxHeldBytes.
 	maxShedStreams = 1 << 20
 )
@@ -50,7 +52,7 @@ type refusalSchedule struct{ lastDueTime time.Duration }
 // addRefusal returns the dueTime of a refusal, which is not before that of the previous one.
 func (s *refusalSchedule) addRefusal(now time.Duration) time.Duration {
 	s.lastDueTime = min(max(s.lastDueTime, now-refusalBurst)+time.Second/maxRefusalRate, now+maxRefusalDelay)
-	return s.lastDueTime
+	return max(s.lastDueTime, now)
 }
 
 // Shed answers the call with refusal, up to a second later if the loop refuses very many. The calls that have arrived with it
@@ -124,7 +126,8 @@ func (c *connection) sendRefusals() {
 		// A delay must leave streams to the connection's other calls. Their responses go first, but not for ever.
 		isYielding := p.waiting.Len() > 0 && now-stream.dueTime < maxRefusalDelay
 		mayWait := p.state == http2Serving && p.callCount+p.openShedCount <= l.options.MaxStreams*3/4
-		if stream.dueTime > now && mayWait || isYielding || !p.writeRefusal(stream) {
+		isEarly := now < stream.dueTime || !stream.hasRequestEnded && now < stream.dueTime+requestEndDelay
+		if isEarly && mayWait || isYielding || !p.writeRefusal(stream) {
 			break
 		}
 		p.openShedCount--

@@ -179,3 +179,24 @@ func TestRefusalsAreDelayedOnlyAboveTheirRate(t *testing.T) {
 		requireEqual(t, fmt.Sprintf("the longest delay of %d refusals a second", rate), maxDelay, expected)
 	}
 }
+
+// Thousands of calls at once would exceed the limit on answered calls, and be reset.
+func TestRefusalWaitsForTheEndOfItsRequestBeforeItTakesACall(t *testing.T) {
+	server := newTestOwner().start(t, Options{LoopCount: 1})
+	c, l, callCounts := server.dialHTTP2(t), server.loops[0], make(chan int, 2)
+	readFrame[*http2.SettingsFrame](c)
+	requireNoError(t, c.framer.WritePing(false, [8]byte{}))
+	readFrame[*http2.PingFrame](c)
+	var input bytes.Buffer
+	requireNoError(t, newFrameWriter(&input).writeHeaders(1, "/shed", false))
+	l.Post(func() {
+		l.forEachConnection(func(accepted *connection) { accepted.processInput(input.Bytes()) })
+		for range 2 {
+			l.visitConnections(&l.shedding, (*connection).sendRefusals)
+			callCounts <- l.pacer.openCallCount
+			l.now = l.now.Add(requestEndDelay)
+		}
+	})
+	requireEqual(t, "the calls before and after the delay", fmt.Sprint(receive(t, callCounts), receive(t, callCounts)), "0 1")
+	requireEqual(t, "the response", c.readBodies(1)[1], "shed")
+}
