@@ -14,6 +14,8 @@ const (
 	windowBlocks = 12
 	// minWindowCredits is the smallest capacity of an InboxWindow. It must be a power of two.
 	minWindowCredits = 16
+	// A page is pageCredits consecutive sequence numbers, from a multiple of it.
+	pageCredits = 512
 )
 
 // InboxWindow indexes a shard's credits by payee: the unconsumed ones, and those that its newest blocks have consumed. With it, a
@@ -54,10 +56,13 @@ type windowSegment struct {
 type windowCredit struct {
 	amount uint64
 	// previous is the sequence number of the bucket's next older credit.
-	previous     uint64
-	accountIndex uint32
-	kind         block.Kind
-	isForced     bool
+	previous uint64
+	// A run is this credit and its direct predecessors in the bucket that have its account and its page. runAmount is their
+	// sum, and runPrevious the previous of the oldest. So the sum for a busy account takes about one step for each page.
+	runAmount, runPrevious uint64
+	accountIndex           uint32
+	kind                   block.Kind
+	isForced               bool
 }
 
 // NewInboxWindow starts at height, where the shard's newest block is number, has consumed cursor credits, and has left inbox.
@@ -131,6 +136,12 @@ func (w *InboxWindow) getCredit(sequence uint64) *windowCredit {
 func (w *InboxWindow) linkCredit(sequence uint64, credit windowCredit) {
 	head := w.getHead(uint64(credit.accountIndex))
 	credit.previous, *head = *head, sequence
+	credit.runAmount, credit.runPrevious = credit.amount, credit.previous
+	if credit.previous/pageCredits == sequence/pageCredits && credit.previous > w.blocks[0].cursor {
+		if previous := w.getCredit(credit.previous); previous.accountIndex == credit.accountIndex {
+			credit.runAmount, credit.runPrevious = credit.amount+previous.runAmount, previous.runPrevious
+		}
+	}
 	*w.getCredit(sequence) = credit
 }
 
@@ -155,15 +166,14 @@ func (w *InboxWindow) findBlockLocked(height block.Height) (_ windowBlock, isCov
 	return windowBlock{}, false
 }
 
-// visitIncoming calls visit for each credit to indexes that is ordered at height and not consumed there. One account's credits come
-// newest first, and repeated indexes count once. It returns false, and visits nothing, if w is nil or does not cover height.
-func (w *InboxWindow) visitIncoming(height block.Height, indexes []uint64, visit func(*windowCredit)) (isCovered bool) {
+// visitAccounts calls visit, under the mutex, for each distinct one of indexes. The credits that are ordered at height and not
+// consumed there are those above cursor, up to lastSequence. It returns false, and visits nothing, if w is nil or does not cover height.
+func (w *InboxWindow) visitAccounts(height block.Height, indexes []uint64, visit func(index, cursor, lastSequence uint64)) (isCovered bool) {
 	if w == nil {
 		return false
 	}
-	if len(indexes) > 1 {
-		indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
-	}
+	indexes = slices.Clone(indexes)
+	slices.Sort(indexes)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	newest, isCovered := w.findBlockLocked(height)
@@ -171,26 +181,52 @@ func (w *InboxWindow) visitIncoming(height block.Height, indexes []uint64, visit
 	if !isCovered || orderedCount == 0 {
 		return isCovered
 	}
-	lastSequence := w.segments[orderedCount-1].endCursor
-	for _, index := range indexes {
-		for sequence := *w.getHead(index); sequence > newest.cursor; {
-			credit := w.getCredit(sequence)
-			if uint64(credit.accountIndex) == index && sequence <= lastSequence {
-				visit(credit)
-			}
-			sequence = credit.previous
-		}
+	for _, index := range slices.Compact(indexes) {
+		visit(index, newest.cursor, w.segments[orderedCount-1].endCursor)
 	}
 	return true
 }
 
-// sumIncoming returns the amounts of visitIncoming by account index.
+// listIncoming returns the credits of visitAccounts by account, and newest first.
+func (w *InboxWindow) listIncoming(height block.Height, indexes []uint64) (credits []windowCredit, isCovered bool) {
+	isCovered = w.visitAccounts(height, indexes, func(index, cursor, lastSequence uint64) {
+		for sequence := *w.getHead(index); sequence > cursor; sequence = w.getCredit(sequence).previous {
+			if credit := w.getCredit(sequence); uint64(credit.accountIndex) == index && sequence <= lastSequence {
+				credits = append(credits, *credit)
+			}
+		}
+	})
+	return credits, isCovered
+}
+
+// sumIncoming returns the amounts of listIncoming by account index.
 func (w *InboxWindow) sumIncoming(height block.Height, indexes []uint64) (sums map[uint64]uint64, isCovered bool) {
-	isCovered = w.visitIncoming(height, indexes, func(credit *windowCredit) {
+	isCovered = w.visitAccounts(height, indexes, func(index, cursor, lastSequence uint64) {
+		sum := w.sumCredits(index, cursor, lastSequence)
+		if sum == 0 {
+			return
+		}
 		if sums == nil {
 			sums = make(map[uint64]uint64)
 		}
-		sums[uint64(credit.accountIndex)] += credit.amount
+		sums[index] = sum
 	})
 	return sums, isCovered
+}
+
+func (w *InboxWindow) sumCredits(accountIndex, cursor, lastSequence uint64) (sum uint64) {
+	for sequence := *w.getHead(accountIndex); sequence > cursor; {
+		credit, pageStart := w.getCredit(sequence), sequence-sequence%pageCredits
+		switch {
+		case uint64(credit.accountIndex) != accountIndex || pageStart > lastSequence:
+			sequence = credit.runPrevious
+		case sequence > lastSequence:
+			sequence = credit.previous
+		case pageStart > cursor:
+			sum, sequence = sum+credit.runAmount, credit.runPrevious
+		default:
+			sum, sequence = sum+credit.amount, credit.previous
+		}
+	}
+	return sum
 }

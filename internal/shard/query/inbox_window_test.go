@@ -79,6 +79,25 @@ func TestWindowSumsMatchAScanOfTheCredits(t *testing.T) {
 	}
 }
 
+func TestSumOfABusyAccountIsExactAtTheEdgesOfPages(t *testing.T) {
+	credits := make([]block.Credit, 4*pageCredits)
+	for index := range credits {
+		credits[index] = block.Credit{To: block.NewAccountID(0, 1, 1), Amount: uint64(index + 1)}
+	}
+	window := NewInboxWindow(1, 1, 0, 0, []block.InboxSegment{{Height: 1, Credits: credits}})
+	edges := []uint64{0, 1}
+	for start := uint64(pageCredits); start < uint64(len(credits)); start += pageCredits {
+		edges = append(edges, start-2, start-1, start, start+1)
+	}
+	for position, cursor := range edges {
+		for _, last := range edges[position:] {
+			if actual, expected := window.sumCredits(1, cursor, last), (last*(last+1)-cursor*(cursor+1))/2; actual != expected {
+				t.Errorf("the credits above %d, up to %d, sum to %d, expected %d", cursor, last, actual, expected)
+			}
+		}
+	}
+}
+
 func TestOnlySmallReadsOfRecentHeightsAreCheap(t *testing.T) {
 	// The last block of shard 0 keeps the limit rules.
 	const tipHeight = 40

@@ -58,8 +58,8 @@ func (r *reader) getTimestamp() (block.Timestamp, error) {
 
 // visitIncomingOf is visitIncoming for a state.Projection of the accounts at indexes. It may omit all that the projection ignores.
 func (r *reader) visitIncomingOf(indexes []uint64, visit func(block.InboxSegment)) error {
-	var found []windowCredit
-	if !r.view.Window.visitIncoming(r.height, indexes, func(credit *windowCredit) { found = append(found, *credit) }) {
+	found, isCovered := r.view.Window.listIncoming(r.height, indexes)
+	if !isCovered {
 		return r.visitIncoming(visit)
 	}
 	segment := block.InboxSegment{Credits: make([]block.Credit, 1)}
