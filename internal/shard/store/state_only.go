@@ -10,7 +10,7 @@ import (
 )
 
 // A state-only store begins as a copy of a peer's snapshot, and has every block after it. The earlier blocks are cold, but
-// in one span without objects, so each read that may need them fails with ErrUnavailable. That span has the key ranges of
+// in spans without objects, so each read that may need them fails with ErrUnavailable. Those have the key ranges of
 // the peer's ID tables, so a new time-ordered ID passes the duplicate check, and no older or random one does.
 //
 // The store never gains that history. Its owner replaces it with a complete one. See journal/state-first-copies.md.
@@ -23,6 +23,8 @@ const (
 	// maxSnapshotWait is below the time for which a recipient waits for its first chunk.
 	maxSnapshotWait      = 8 * time.Second
 	snapshotPollInterval = 50 * time.Millisecond
+	// fingerprintMilliseconds is the resolution of the time in a fingerprint.
+	fingerprintMilliseconds = 256
 )
 
 // CreateStateFirstFileSet is CreateFileSet, but gives a state-only store that ends at the snapshot if the history is long or missing.
@@ -55,9 +57,17 @@ func (f *FileSet) pinStateFirst() error {
 			return nil
 		}
 		stateOnly, tip, err := current.removeHistory()
+		if err != nil {
+			return err
+		}
+		// Otherwise one ID that is dated in the future would make every new ID unavailable until then.
+		spans, futureKey := &stateOnly.Cold.Spans[idTree], computeTimeFingerprint(uint64(tip.Timestamp)/1000)
+		if *spans, err = s.trees[idTree].SplitMissingSpan((*spans)[0], futureKey, computeTimeFingerprint(fingerprintMilliseconds)); err != nil {
+			return err
+		}
 		f.Tip = tip
 		f.pinFiles(&stateOnly, stateOnly.listFiles(0))
-		return err
+		return nil
 	})
 }
 

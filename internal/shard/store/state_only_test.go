@@ -116,6 +116,38 @@ func TestStateOnlyStoreAnswersRightlyOrIsUnavailable(t *testing.T) {
 	}
 }
 
+func TestIDsDatedInTheFutureMakeOnlyTheirOwnMomentsUnavailable(t *testing.T) {
+	t.Parallel()
+	const hourMilliseconds = 3_600_000
+	// The second history has more of those moments than spans.
+	for _, blockCount := range []int{20, 300} {
+		h := &history{generator: newGenerator(1, 40, 0)}
+		var keys []block.Key
+		for number := range uint64(blockCount) {
+			h.blocks = append(h.blocks, h.buildBlockWith(func() {
+				transfer := h.drawTransfer(testShard, testShard)
+				transfer.ID = h.drawIDAt(testStartMilliseconds + (1+number)*hourMilliseconds)
+				h.builder.Execute(&transfer)
+				keys = append(keys, transfer.Key())
+			}))
+		}
+		copied := newSourceAt(t, h, blockCount).copyStateFirst(block.Number(blockCount)).store
+		isCandidate := []bool{false}
+		for _, key := range keys {
+			_, err := copied.FindOperation(key)
+			requireError(t, err, ErrUnavailable)
+			if copied.MarkCandidates([]block.Key{key}, 0, isCandidate); !isCandidate[0] {
+				t.Fatalf("the stored key %v is no candidate", key)
+			}
+		}
+		newKey := block.Key{From: keys[0].From, ID: h.drawIDAt(testStartMilliseconds + 3*hourMilliseconds/2)}
+		copied.MarkCandidates([]block.Key{newKey}, 0, isCandidate)
+		if found, err := copied.FindOperation(newKey); found != nil || err != nil || isCandidate[0] {
+			t.Errorf("a new ID has the operation %v with error %v, and is a candidate: %t, expected none of these", found, err, isCandidate[0])
+		}
+	}
+}
+
 func TestShortHistoryIsCopiedWithTheState(t *testing.T) {
 	t.Parallel()
 	source := newSourceAt(t, newHistory(t, 1, 30, 8), 20)

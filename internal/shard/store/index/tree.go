@@ -163,7 +163,7 @@ func (t *Tree) MarkCandidates(keys []uint64, number uint64, isCandidate []bool) 
 	var buffer [4]Entry
 	for keyIndex, key := range keys {
 		entries := t.frozen.appendEntries(buffer[:0], key, number+1, math.MaxUint64)
-		isFound := number < t.cold.getLastNumber(key) || len(t.active.appendEntries(entries, key, number+1, math.MaxUint64)) > 0
+		isFound := t.cold.mayContain(key, number) || len(t.active.appendEntries(entries, key, number+1, math.MaxUint64)) > 0
 		for index := len(t.tables) - 1; index >= 0 && !isFound && t.tableKeys.contains(key) && t.tables[index].LastNumber > number; index-- {
 			isFound = t.tables[index].KeyRanges.contains(key)
 		}
