@@ -32,3 +32,5 @@ It would need one replay for each combination of blocks at which the release may
 
 **Tests.** `TestRepairWritesStatesAndIndexTablesAgain`, `TestRepairWritesAnIndexTableAcrossTheUpgrade`, `TestRepairContinuesAfterASnapshotWhoseBlocksAreLost`, `TestClusterRecoversFromLostManifestsStatesAndIndexTables`, and with `-all`
 `TestRepairReproducesTheIndexTablesOfThePreviousRelease`.
+
+**Later.** [One repair](one-repair.md) has replaced this code and its expected failures. It gives a table a new name.

@@ -17,3 +17,5 @@ own replica has it. The repair also needs those chunks intact. Left to try: retu
 with the name's hash for an older one.
 
 **Tests.** `TestRepairWritesSnapshotObjectsAgain`, and `TestKnownBugRepairCannotWriteASnapshotThatNoBlockRecords` as an expected failure.
+
+**Later.** [One repair](one-repair.md) has replaced this code and its expected failures. It writes a new snapshot.

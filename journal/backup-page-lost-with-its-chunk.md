@@ -26,3 +26,5 @@ the new ones, as for a chunk of an earlier encoding. A plain backup still copies
 
 **Tests.** `TestRepairWritesAPageAndItsChunksAgain` and the others in its file, and `TestRecoveredChunksAreOfTheOwnersHistory`. On real processes, the finder's script passed in all four modes. So did the loss of a page with 27 of its chunks,
 followed by a restart, more uploads and a restore, with nodes of this release and of 1a356d4. The loss of two levels of pages ran only against a fake cluster.
+
+**Later.** [One repair](one-repair.md) has replaced this code and its expected failures. It writes new pages past a lost range.

@@ -16,3 +16,5 @@ intact chunks between the two. The writer now records the exact height once a bl
 the only copy of expired blocks. Removing the unlisted chunk lets the repair pass.
 
 **Tests.** `TestChunkAboveTheOwnersRestoreIsNotRecovered`, and `TestKnownBugChunkAboveAnEarlierRestoreIsNotRecovered` as an expected failure.
+
+**Later.** [One repair](one-repair.md) has replaced this code and its expected failures. It knows every restore of the lineage.

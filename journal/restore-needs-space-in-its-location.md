@@ -1,6 +1,6 @@
 # A restore fails if its location is full
 
-**Found by** a review of [the fix](backup-restore-drops-location.md) that stopped taking every failed write for write protection. **This is open on purpose.**
+**Found by** a review of [the fix](backup-restore-drops-location.md) that stopped taking every failed write for write protection. It was open on purpose until a restore had to [assert the old cluster's end](seal.md): see the last paragraph.
 
 **Cause.** A restore writes a probe and a takeover, a few kilobytes each.
 
@@ -22,4 +22,7 @@ A lease would end step 2 only by stopping all payments whenever the location is 
 
 The error of a full directory now names both ways out: free some space, or stop the old cluster and restore from a copy. Nothing is fenced by the failed attempt.
 
-**Test.** `TestKnownBugRestoreFailsOnAFullLocation` is an expected failure.
+**Since the seal,** `--replaces-generation` is the operator's statement that the proof asks for. With that flag and `--generation`, a full location therefore counts as a write-protected one. A sealed
+location still needs space, since only its successor object keeps a second restore from it. The check of conditional writes can pass on a full location, which already has its object, so the restore writes one more.
+
+**Test.** `TestRestoreFromAFullLocationNeedsAnExplicitGeneration`.

@@ -15,3 +15,5 @@ those are two objects. No writer opens, so nothing more is uploaded or expires. 
 **What to do.** Put that chunk, or one of those states, back from the store's own replica.
 
 **Test.** `TestKnownBugUploadStopsWithoutAnExpiredChunkAndEveryLaterChainState` is an expected failure.
+
+**Later.** [One repair](one-repair.md) has replaced this code and its expected failures. It takes the orderers' current state.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/tools/backup"
-	"github.com/pollard-pay/pollard/internal/tools/restore"
 )
 
 const locationHelp = `
@@ -35,31 +33,26 @@ the location lacks are copied.` + locationHelp,
 	}
 	flags := addClientFlags(command)
 	target := command.Flags().String("to", "", "the `location` of the backup")
-	shouldRepair := command.Flags().Bool("repair", false, "read back the whole backup, and write damaged or missing blocks, snapshots, states and index tables again")
+	shouldRepair := command.Flags().Bool("repair", false, "first read back the whole location, replace what is damaged or missing, and record the blocks that are lost")
+	isOffline := command.Flags().Bool("without-cluster", false, "with --repair or --verify, use only the location, as after the cluster is lost")
 	shouldVerify := command.Flags().Bool("verify", false, "afterwards, read back and verify the whole backup, including earlier runs")
 	requireFlagsOrArguments(command, "to")
-	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
+	runWithCluster := flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		options, err := newBackupOptions(command, ledger, *target, flags.timeout)
 		if err != nil {
 			return err
 		}
-		options.Repair = *shouldRepair
-		result, err := backup.Write(command.Context(), options)
-		// A chunk that is lost for good must not keep the other heights from expiring.
-		if *shouldRepair && (err == nil || errors.Is(err, location.ErrDamaged)) {
-			head, repairErr := location.Open(command.Context(), options.Objects)
-			if repairErr == nil {
-				repairErr = restore.RepairSnapshots(command.Context(), head, options.Progress)
+		var repaired *backup.RepairResult
+		if *shouldRepair {
+			if repaired, err = repairLocation(command, options); err != nil {
+				return err
 			}
-			err = cmp.Or(err, repairErr)
 		}
+		result, err := backup.Write(command.Context(), options)
 		if err == nil && *shouldVerify {
-			err = backup.Verify(command.Context(), result.Head, 1, result.Height, options.Progress)
+			err = verifyLocation(command, result.Head, options.Progress)
 		}
-		if err == nil && *shouldVerify {
-			err = backup.VerifySnapshots(command.Context(), result.Head, options.Progress)
-		}
-		if err != nil {
+		if err = errors.Join(err, describeNewLoss(repaired)); err != nil {
 			return err
 		}
 		if lacksReferences, err := result.LacksReferences(command.Context()); err != nil {
@@ -72,16 +65,38 @@ the location lacks are copied.` + locationHelp,
 					"If another node has balances/references, repeat the command with that node. Otherwise run 'pollard account load-references' once.")
 			}
 		}
-		if flags.json {
-			return printJSON(command, map[string]any{
-				"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes,
-			})
-		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%s holds height %d with chain hash %s\nCopied %d new blocks, %.1f MB in all\n",
-			options.Objects, result.Height, result.ChainHash, result.NewBlockCount, float64(result.WrittenBytes)/1e6)
-		return err
+		return printBackup(command, result, flags.json)
 	})
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*isOffline {
+			return runWithCluster(command, arguments)
+		}
+		if !*shouldRepair && !*shouldVerify {
+			return errors.New("--without-cluster needs --repair or --verify, since only a cluster has blocks to copy")
+		}
+		head, err := checkWithoutCluster(command, *target, flags.timeout, *shouldRepair, *shouldVerify)
+		if err != nil {
+			return err
+		}
+		return printBackup(command, &backup.Result{Head: head}, flags.json)
+	}
 	rootCommand.AddCommand(command)
+}
+
+func printBackup(command *cobra.Command, result *backup.Result, isJSON bool) error {
+	if isJSON {
+		fields := map[string]any{"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes}
+		if len(result.LostRanges) > 0 {
+			fields["lost_ranges"] = result.ListLostRanges()
+		}
+		return printJSON(command, fields)
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "%s holds height %d with chain hash %s\nCopied %d new blocks, %.1f MB in all\n",
+		result.Objects(), result.Height, result.ChainHash, result.NewBlockCount, float64(result.WrittenBytes)/1e6)
+	if err == nil && len(result.LostRanges) > 0 {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks of %s are lost\n", formatLostRanges(result.ListLostRanges()))
+	}
+	return err
 }
 
 // newBlockProgress returns a function that prints at most one line a second.

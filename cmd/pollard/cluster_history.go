@@ -40,7 +40,7 @@ func (v *locationValue) Set(text string) error {
 
 func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 	var target locationValue
-	var shouldReclaim bool
+	var shouldReclaim, shouldDiscard bool
 	retention := durationValue(admin.DefaultLocalRetention)
 	command := newChangeCommand(flags, "set-history --location LOCATION", "Upload history continuously, and keep only a recent part on the local disks", 0,
 		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
@@ -51,30 +51,34 @@ func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 			if shouldReclaim {
 				return "", errors.New("--reclaim is no longer supported, since a fenced or sealed cluster never pays again: continue the ledger with 'pollard restore'")
 			}
-			settings, err := callSetHistory(command.Context(), ledger, &pollardv1.SetHistoryRequest{Settings: settings})
-			return fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
-				settings.GetLocation(), formatDuration(settings.GetLocalRetention().AsDuration())), err
+			response, err := callSetHistory(command.Context(), ledger, &pollardv1.SetHistoryRequest{Settings: settings, DiscardLostHistory: shouldDiscard})
+			settings = response.GetSettings()
+			text := fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
+				settings.GetLocation(), formatDuration(settings.GetLocalRetention().AsDuration()))
+			if lost := response.GetLostRanges(); len(lost) > 0 {
+				text += fmt.Sprintf("\nThe blocks of %s are lost. Whatever needs them is refused: see \"Lost history\" in docs/backup.md.", formatLostRanges(lost))
+			}
+			return text, err
 		})
 	command.Long = `Make the nodes upload every block to the location within seconds, and delete local history once it is older
 than the retention and another host has read it back. All history stays readable. An omitted flag keeps its
 current value. A directory must be one that all nodes share. S3 credentials come from the nodes' environment.`
 	command.Flags().Var(&target, "location", "a directory that all nodes share, or s3://BUCKET/PREFIX")
 	command.Flags().Var(&retention, "local-retention", retentionUsage)
+	command.Flags().BoolVar(&shouldDiscard, "discard-lost-history", false, "start an empty location above the expired history, which is lost for good")
 	command.Flags().BoolVar(&shouldReclaim, "reclaim", false, "")
 	cobra.CheckErr(command.Flags().MarkHidden("reclaim"))
 	return command
 }
 
-// callSetHistory returns the resulting settings.
-func callSetHistory(ctx context.Context, ledger *client.Client, request *pollardv1.SetHistoryRequest) (settings *pollardv1.HistorySettings, err error) {
+func callSetHistory(ctx context.Context, ledger *client.Client, request *pollardv1.SetHistoryRequest) (response *pollardv1.SetHistoryResponse, err error) {
 	err = ledger.Call(ctx, func(ctx context.Context, connection *connect.Client) error {
-		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
-			response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, request)
-			settings = response.GetSettings()
+		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) (err error) {
+			response, err = pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, request)
 			return err
 		})
 	})
-	return settings, err
+	return response, err
 }
 
 // newHistoryFlags holds the flags that give a new cluster a history location.

@@ -23,6 +23,9 @@ func printHistoryStatus(output io.Writer, status *pollardv1.GetStatusResponse) {
 		fmt.Fprintf(output, "history in %s: uploaded to height %d (lag %s), read back to %d, snapshot at %d; the disks keep %s, from height %d\n",
 			history.GetLocation(), history.GetUploadedHeight(), history.GetUploadLag().AsDuration().Round(100*time.Millisecond), history.GetVerifiedHeight(),
 			history.GetSnapshotHeight(), formatDuration(history.GetLocalRetention().AsDuration()), status.GetArchivedHeight()+1)
+		if lost := history.GetLostRanges(); len(lost) > 0 {
+			fmt.Fprintf(output, "the blocks of %s are lost\n", formatLostRanges(lost))
+		}
 	case status.GetArchivedHeight() > 0:
 		fmt.Fprintf(output, "no continuous backup; the blocks up to height %d are unavailable until 'pollard cluster set-history --location %s'\n",
 			status.GetArchivedHeight(), status.GetArchiveLocation())

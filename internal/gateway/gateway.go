@@ -66,6 +66,8 @@ type Options struct {
 	GetFenceState func() (isUnchecked, hasCause bool)
 	// GetSuspensionCause is that of backend.Ledger.
 	GetSuspensionCause func() error
+	// ReadColdBlock is that of backend.Ledger.
+	ReadColdBlock func(context.Context, block.Height) (block.Entry, []byte, error)
 	// NewPeerTLSConfig returns the configuration that verifies another node's public certificate.
 	NewPeerTLSConfig func() *tls.Config
 	Logger           *slog.Logger
@@ -120,7 +122,7 @@ type ledgerService struct {
 func New(options Options) *Gateway {
 	ledger, factory := backend.NewLedger(options.Node, options.Chain), promauto.With(options.Metrics)
 	ledger.GetFenceState, ledger.GetSuspensionCause = options.GetFenceState, options.GetSuspensionCause
-	ledger.Peers, ledger.Imported = options.Peers, options.Imported
+	ledger.Peers, ledger.Imported, ledger.ReadColdBlock = options.Peers, options.Imported, options.ReadColdBlock
 	g := &Gateway{
 		ledger: ledger, ledgerMethods: connect.NewServer(), sendTimeout: sendTimeout,
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(factory),

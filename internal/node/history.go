@@ -81,3 +81,8 @@ func (n *Node) GetFenceState() (isUnchecked, hasCause bool) { return n.uploader.
 
 // GetSuspensionCause returns what in the history location keeps this node from proposing blocks, or nil.
 func (n *Node) GetSuspensionCause() error { return n.uploader.GetStatus().SuspensionCause }
+
+// ReadColdBlock is location.Reader.ReadBlock.
+func (n *Node) ReadColdBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
+	return n.location.ReadBlock(ctx, height)
+}

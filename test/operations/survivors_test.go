@@ -100,10 +100,22 @@ func describeFiles(t *testing.T, directory string) map[string]string {
 // requireEveryOutcome requires that a lookup, a resend and the payer's statement show each ordered payment as its receipt did.
 func (l *loadedLedger) requireEveryOutcome(t *testing.T) {
 	t.Helper()
-	ledger := l.NewClient(t)
+	requireReceipts(t, l.NewClient(t), l.ordered)
+	statement := l.RunCommand(t, "statement", "1").RequireSuccess(t)
+	for _, payment := range l.ordered {
+		isInStatement := payment.Receipt.Status == client.StatusFinal && (payment.Transfer.From == 1 || payment.Transfer.To == 1)
+		if isInStatement && !strings.Contains(statement, payment.Receipt.ID.String()) {
+			t.Fatalf("the statement of account 1 lacks %s", payment.Receipt)
+		}
+	}
+}
+
+// requireReceipts requires that a lookup and a resend of each payment give its receipt.
+func requireReceipts(t *testing.T, ledger *client.Client, payments []harness.Payment) {
+	t.Helper()
 	var keys []client.Key
 	var transfers []client.Transfer
-	for _, payment := range l.ordered {
+	for _, payment := range payments {
 		payment.Transfer.ID = payment.Receipt.ID
 		keys, transfers = append(keys, payment.Receipt.Key()), append(transfers, payment.Transfer)
 	}
@@ -111,16 +123,11 @@ func (l *loadedLedger) requireEveryOutcome(t *testing.T) {
 	harness.RequireNoError(t, err)
 	resends, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
 	harness.RequireNoError(t, err)
-	statement := l.RunCommand(t, "statement", "1").RequireSuccess(t)
-	for index, payment := range l.ordered {
+	for index, payment := range payments {
 		for _, actual := range []client.Receipt{lookups[index], resends[index]} {
 			if expected := payment.Receipt; actual.Status != expected.Status || actual.Height != expected.Height {
-				t.Fatalf("the restored cluster answers %s, expected %s", actual, expected)
+				t.Fatalf("the cluster answers %s, expected %s", actual, expected)
 			}
-		}
-		isInStatement := payment.Receipt.Status == client.StatusFinal && (payment.Transfer.From == 1 || payment.Transfer.To == 1)
-		if isInStatement && !strings.Contains(statement, payment.Receipt.ID.String()) {
-			t.Fatalf("the statement of account 1 lacks %s", payment.Receipt)
 		}
 	}
 }

@@ -81,6 +81,7 @@ func (d *daemon) startNode() (*service, error) {
 		GetProverWait:      func() time.Duration { return ledgerNode.Dispatcher().Status().QueueWait },
 		GetCondition:       ledgerNode.GetCondition,
 		GetFenceState:      ledgerNode.GetFenceState,
+		ReadColdBlock:      ledgerNode.ReadColdBlock,
 		GetSuspensionCause: ledgerNode.GetSuspensionCause,
 	})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -44,9 +45,9 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	head, err := s.prepareLocation(ctx, target, block.Height(request.GetMinHeight()))
+	head, err := s.prepareLocation(ctx, target, request)
 	switch {
-	case connect.CodeOf(err) == connect.CodeAborted:
+	case connect.CodeOf(err) == connect.CodeAborted, connect.CodeOf(err) == connect.CodeUnavailable && request.GetDiscardLostHistory():
 		return nil, err
 	case err != nil:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
@@ -73,6 +74,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		if config.GetArchivedHeight() > 0 {
 			config.ArchiveLocation = target
 		}
+		response.LostRanges = convert.BuildLostRanges(history)
 		return nil
 	})
 	return response, err
@@ -92,8 +94,8 @@ func parseHistoryLocation(text string) (string, error) {
 	return normalized, err
 }
 
-// prepareLocation returns the newest head of a location that this node can write and the cluster may continue, and that reaches minHeight.
-func (s *BackupService) prepareLocation(ctx context.Context, target string, minHeight block.Height) (*location.Head, error) {
+// prepareLocation returns the newest head of a location that this node can write and the cluster may continue, and that reaches the request's height.
+func (s *BackupService) prepareLocation(ctx context.Context, target string, request *pollardv1.SetHistoryRequest) (*location.Head, error) {
 	objects, err := s.OpenLocation(target)
 	if err != nil {
 		return nil, fmt.Errorf("in the nodes' environment, %w", err)
@@ -102,7 +104,7 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, minH
 	if err != nil {
 		return nil, err
 	}
-	if head.Height < minHeight {
+	if minHeight := block.Height(request.GetMinHeight()); head.Height < minHeight {
 		return nil, fmt.Errorf("this node finds height %d at %s, expected at least %d: mount that directory on every node, or use S3", head.Height, objects, minHeight)
 	}
 	view, err := s.Admin.readCurrentView(ctx)
@@ -122,7 +124,13 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, minH
 	if err := head.CheckContinuation(ctx, cluster); err != nil {
 		return nil, err
 	}
-	return head, location.CheckConditionalWrites(ctx, objects)
+	if err := location.CheckConditionalWrites(ctx, objects); err != nil {
+		return nil, err
+	}
+	if request.GetDiscardLostHistory() && head.IsEmpty() && view.Config.GetArchivedHeight() > 0 {
+		return s.startAfterLoss(ctx, view.Config, head)
+	}
+	return head, nil
 }
 
 // relistExpiredHistory returns head, unless that is the cluster's own location and has lost every manifest from which
@@ -177,19 +185,21 @@ func continueHistory(ctx context.Context, config *wire.Config, head *location.He
 			return err
 		}
 	}
-	if chain.GetColdHeight(config) > 0 {
+	if chain.GetColdHeight(config) > 0 || len(head.LostRanges) > 0 {
 		base, snapshot, err := head.FindVerifiedBase(ctx, history, block.Height(config.GetArchivedHeight()))
 		if err != nil {
 			return err
 		}
 		if base != nil {
+			config.History = cmp.Or(history, new(wire.HistoryConfig))
 			base.RecordVerified(config, snapshot)
-			history.DamagedManifest = 0
+			config.History.DamagedManifest = 0
 			return nil
 		}
 	}
 	if chain.GetColdHeight(config) > 0 || uint64(head.Height) < config.GetArchivedHeight() {
-		return fmt.Errorf("%w: the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first",
+		return fmt.Errorf("%w: the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first. "+
+			"If they are lost for good, pass --discard-lost-history with an empty location",
 			errExpiredHistoryMissing, config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
 	}
 	config.History = new(wire.HistoryConfig)

@@ -46,6 +46,8 @@ type Ledger struct {
 	GetFenceState func() (isUnchecked, hasCause bool)
 	// GetSuspensionCause, if not nil, returns what in that location keeps the node from proposing blocks, or nil.
 	GetSuspensionCause func() error
+	// ReadColdBlock is location.Reader.ReadBlock. It is needed only if the chain has lost ranges.
+	ReadColdBlock func(context.Context, block.Height) (block.Entry, []byte, error)
 }
 
 // NewLedger returns the ledger that node serves.

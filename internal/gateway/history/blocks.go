@@ -34,7 +34,11 @@ func (s *Service) ListBlocks(ctx context.Context, request *pollardv1.ListBlocksR
 			return nil, err
 		}
 	}
-	records, err := s.listRecords(ctx, from, int(limit), true)
+	last, err := s.limitToSurviving(from, from+limit-1)
+	if err != nil {
+		return nil, err
+	}
+	records, err := s.listRecords(ctx, from, int(last+1-from), true)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -89,7 +91,14 @@ func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersR
 	if err != nil {
 		return err
 	}
+	if _, err := f.service.limitToSurviving(f.height+1, f.height+1); err != nil {
+		return err
+	}
 	f.chainHash, err = f.service.readChainHash(ctx, f.height)
+	if connect.CodeOf(err) == connect.CodeDataLoss {
+		// No cursor can name a lost height, so the first response has the next block.
+		return f.sendBlocks(ctx, f.height+1)
+	}
 	return err
 }
 
@@ -118,6 +127,10 @@ func (f *feed) isHeartbeatDue() bool { return time.Since(f.sentAt) >= feedHeartb
 
 // sendBlocks sends the events of at least one block, and at most of those up to last.
 func (f *feed) sendBlocks(ctx context.Context, last block.Height) error {
+	last, err := f.service.limitToSurviving(f.height+1, last)
+	if err != nil {
+		return err
+	}
 	records, err := f.service.readRecords(ctx, f.height+1, last, false)
 	if err != nil {
 		return err

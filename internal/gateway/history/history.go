@@ -18,6 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -91,7 +92,10 @@ func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawB
 	if err != nil {
 		return nil, err
 	}
-	records, err := s.readRecords(ctx, first, min(last, first+block.Height(limit)-1), true)
+	if last, err = s.limitToSurviving(first, min(last, first+block.Height(limit)-1)); err != nil {
+		return nil, err
+	}
+	records, err := s.readRecords(ctx, first, last, true)
 	if err != nil {
 		return nil, err
 	}
@@ -166,6 +170,11 @@ func (s *Service) readChainHash(ctx context.Context, height block.Height) (block
 		return view.ChainID, nil
 	case view.Height:
 		return view.ChainHash, nil
+	case chain.GetColdHeight(view.Config): // The orderers keep that record.
+	default:
+		if _, err := s.limitToSurviving(height, height); err != nil {
+			return block.Hash{}, err
+		}
 	}
 	records, err := s.readRecords(ctx, height, height, false)
 	if err != nil {
@@ -177,20 +186,25 @@ func (s *Service) readChainHash(ctx context.Context, height block.Height) (block
 // readBodies returns the encoded bodies of the longest prefix of records within query.MaxBodiesWeight.
 // records have consecutive heights.
 func (s *Service) readBodies(ctx context.Context, records []client.ChainRecord) ([][]byte, error) {
-	shardPositions, count, weight := make(map[block.ShardID][]int), 0, 0
+	shardPositions, count, unindexedCount, weight := make(map[block.ShardID][]int), 0, 0, 0
 	for ; count < len(records); count++ {
 		header := &records[count].Entry.Header
 		if weight+header.Weight > query.MaxBodiesWeight {
 			break
 		}
 		weight += header.Weight
-		shardPositions[header.Shard] = append(shardPositions[header.Shard], count)
+		if count == unindexedCount && s.mayLackIndex(records[count].Entry.Height) {
+			unindexedCount++
+		} else {
+			shardPositions[header.Shard] = append(shardPositions[header.Shard], count)
+		}
 	}
 	if err := admission.Reserve(ctx, int64(weight)*weightBytes); err != nil {
 		return nil, err
 	}
 	bodies := make([][]byte, count)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.readColdBodies(ctx, records[:unindexedCount], bodies) })
 	for shard, positions := range shardPositions {
 		group.Go(func() error {
 			first, last := &records[positions[0]].Entry, &records[positions[len(positions)-1]].Entry

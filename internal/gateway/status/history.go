@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -72,6 +74,7 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 		Uploader: best.GetUploader(), UploadedHeight: max(best.GetUploadedHeight(), history.GetVerifiedHeight()), UploadLag: durationpb.New(lag),
 		Verified: history.GetVerifiedManifest() != 0, VerifiedHeight: history.GetVerifiedHeight(),
 		SnapshotHeight: history.GetSnapshot().GetHeight(), ColdHeight: history.GetColdHeight(), Fenced: chain.IsReplaced(config), SealUploaded: isSealUploaded,
+		LostRanges: convert.BuildLostRanges(history),
 	}
 	switch {
 	case history.GetIsFenced():
@@ -79,6 +82,8 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 	case chain.IsReplaced(config):
 	case lag > maxUploadLag:
 		s.addProblem("%s lacks the transfers of the last %s", history.GetLocation(), lag.Round(time.Second))
+	case location.IsIncomplete(history.GetSnapshot()):
+		s.addProblem("%s has lost objects, and cannot be restored until the replicas have uploaded the next snapshot", history.GetLocation())
 	case verificationDelay > maxVerificationDelay:
 		s.addProblem("no other host has read %s back for %s, so nothing expires: all nodes must share it", history.GetLocation(), verificationDelay.Round(time.Second))
 	}

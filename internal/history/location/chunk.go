@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +12,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 )
 
 // A chunk is a pollardv1.ListRawBlocksResponse. It starts with a field that the message does not define, the offset
@@ -68,6 +68,9 @@ func decodeBlocks(data []byte, expectedCount int) ([]*pollardv1.RawBlock, error)
 
 // ReadChunk returns all blocks of a chunk, after checking the object's hash.
 func (h *Head) ReadChunk(ctx context.Context, chunk Span) ([]*pollardv1.RawBlock, error) {
+	if chunk.IsLost {
+		return nil, h.findLostRange(chunk)
+	}
 	data, err := readObject(ctx, h.objects, chunk.Name)
 	if err != nil {
 		return nil, err
@@ -79,16 +82,38 @@ func (h *Head) ReadChunk(ctx context.Context, chunk Span) ([]*pollardv1.RawBlock
 	return blocks, nil
 }
 
-// RewriteChunk stores blocks as chunk if they encode to the hash in its name, and reports whether they do.
-// A gap from RecoverChunks has no hash, so its blocks are always stored.
-func (h *Head) RewriteChunk(ctx context.Context, chunk Span, blocks []*pollardv1.RawBlock) (bool, error) {
+// writeChunk stores blocks, and completes chunk, which has their heights.
+func writeChunk(ctx context.Context, objects objectstore.Store, chunk *Span, blocks []*pollardv1.RawBlock) error {
 	data, err := encodeChunk(blocks)
-	prefix, isEqual := strings.CutSuffix(chunk.Name, "-"+formatDigest(data))
-	if err != nil || !isEqual && prefix != formatHeightPrefix("blocks", uint64(chunk.First)) {
-		return false, err
+	if err != nil {
+		return err
 	}
-	_, err = writeObject(ctx, h.objects, prefix, data)
-	return err == nil, err
+	chunk.Size, chunk.TableChecksum = len(data), chunk.getTableChecksum(data)
+	chunk.Name, err = writeObject(ctx, objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
+	return err
+}
+
+// readUnlistedChunk returns the span, the blocks and the last entry of a chunk of which only the name is known.
+func readUnlistedChunk(ctx context.Context, objects objectstore.Store, object listedObject) (chunk Span, _ []*pollardv1.RawBlock, last block.Entry, _ error) {
+	data, err := readObject(ctx, objects, object.name)
+	if err != nil {
+		return chunk, nil, last, err
+	}
+	var content pollardv1.ListRawBlocksResponse
+	if proto.Unmarshal(data, &content) != nil || len(content.GetBlocks()) == 0 {
+		return chunk, nil, last, newDamageError(objects, object.name, "it is not a chunk")
+	}
+	count := len(content.GetBlocks())
+	last, err = block.DecodeEntry(content.GetBlocks()[count-1].GetEntry())
+	if err != nil {
+		return chunk, nil, last, newDamageError(objects, object.name, "%v", err)
+	}
+	chunk = Span{Name: object.name, First: object.height, Last: object.height + block.Height(count) - 1, LastTime: last.Timestamp}
+	// A chunk of format 1 has no offset table.
+	if field, _, _ := protowire.ConsumeTag(data); field == offsetTableField && len(data) >= getTableEnd(count) {
+		chunk.Size, chunk.TableChecksum = len(data), chunk.getTableChecksum(data)
+	}
+	return chunk, content.GetBlocks(), last, nil
 }
 
 // offsetTable is the start of a chunk, up to its first block.

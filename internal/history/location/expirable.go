@@ -41,6 +41,9 @@ func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wir
 	}
 	required := append(slices.Concat(listed...), RequiredObject{Name: snapshot.GetName()}, RequiredObject{Name: snapshot.GetChainState()})
 	for chunk, err := range head.ListChunks(ctx, first, last) {
+		if err == nil && chunk.IsLost {
+			err = head.findLostRange(chunk)
+		}
 		if err != nil {
 			return err
 		}

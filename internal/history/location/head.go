@@ -235,7 +235,7 @@ func (r *chunkRead) yieldBlocks(ctx context.Context, first, last block.Height, y
 }
 
 // CheckPresence returns an error unless every object that a replay from genesis needs exists, is not empty and
-// has the recorded size, if there is one. It reads no chunk.
+// has the recorded size, if there is one. It reads no chunk, and passes the lost ranges.
 func (h *Head) CheckPresence(ctx context.Context) error {
 	var listedDirectory string
 	var children objectstore.Listing
@@ -266,7 +266,7 @@ func (h *Head) CheckPresence(ctx context.Context) error {
 		}
 	}
 	for chunk, err := range h.ListChunks(ctx, 1, h.Height) {
-		if err == nil {
+		if err == nil && !chunk.IsLost {
 			err = checkObject(chunk.Name, chunk.Size)
 		}
 		if err != nil {

@@ -47,14 +47,16 @@ type Manifest struct {
 	Settings Settings
 	// Spans cover the heights from 1 to Height, in order.
 	Spans []Span
-	// ChainState names the orderers' state at a recent height, from which the next writer continues.
+	// LostRanges are the heights of the lost spans, in order. Only a generation's own prefix has any.
+	LostRanges []LostRange `json:",omitempty"`
+	// ChainState names the orderers' state at a recent height, from which the next writer continues. After a loss it may be above Height.
 	ChainState string `json:",omitempty"`
 	// Snapshot names the newest wire.HistorySnapshot that was read back, and PendingSnapshot a newer one.
 	Snapshot        string `json:",omitempty"`
 	PendingSnapshot string `json:",omitempty"`
 	// RepairedManifest is the last wire.HistoryConfig.DamagedManifest that the uploader has acted on.
 	RepairedManifest uint64 `json:",omitempty"`
-	// RelistedManifest is the first manifest of the last `pollard backup --repair`. Earlier ones may list lost objects.
+	// RelistedManifest is that of the last Repair, which has read back all that it lists. Earlier ones may list lost objects.
 	RelistedManifest uint64 `json:",omitempty"`
 
 	// LastGeneration is the greatest generation that the location knows of.
@@ -179,4 +181,13 @@ func CheckConditionalWrites(ctx context.Context, objects objectstore.Store) erro
 		}
 	}
 	return fmt.Errorf("%s %w", objects, ErrUnconditionalWrites)
+}
+
+// CheckFreeSpace writes a small object. CheckConditionalWrites may succeed on a full location, which still has its object.
+func CheckFreeSpace(ctx context.Context, objects objectstore.Store) error {
+	const name = "free-space-check"
+	if err := objects.WriteObject(ctx, name, []byte(name)); err != nil {
+		return fmt.Errorf("write %s/%s: %w", objects, name, err)
+	}
+	return nil
 }

@@ -219,6 +219,9 @@ func (r *Reader) ListBlocks(ctx context.Context, first, last block.Height) ([]*p
 
 // readChunkRange returns the blocks of chunk from index first up to end.
 func (r *Reader) readChunkRange(ctx context.Context, head *Head, chunk Span, first, end int) ([]*pollardv1.RawBlock, error) {
+	if chunk.IsLost {
+		return nil, head.findLostRange(chunk)
+	}
 	if chunk.Size == 0 {
 		blocks, err := fetchCached(ctx, r, cacheKey{name: chunk.Name, size: -1}, func(ctx context.Context, _ objectstore.Store) ([]*pollardv1.RawBlock, int, error) {
 			blocks, err := head.ReadChunk(ctx, chunk)
@@ -355,10 +358,16 @@ func (r *Reader) FindHeight(ctx context.Context, at block.Timestamp, limit block
 	if err != nil {
 		return 0, err
 	}
-	if chunk == nil {
-		return limit, nil
+	height := limit
+	if chunk != nil {
+		height, err = r.searchChunk(ctx, head, *chunk, at, limit)
 	}
-	return r.searchChunk(ctx, head, *chunk, at, limit)
+	if err != nil || height == 0 || len(head.LostRanges) == 0 {
+		return height, err
+	}
+	// The time of a lost block is known only from a ChainEnd.
+	_, _, err = head.readRecordOrEnd(ctx, height)
+	return height, err
 }
 
 // PrefetchPages caches the pages that lead to the blocks up to limit that were ordered at about the time at. A failure is

@@ -2,14 +2,10 @@ package location
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -81,10 +77,6 @@ func (h *Head) RelistVerified(ctx context.Context, history *wire.HistoryConfig, 
 		return nil, err
 	}
 	for _, chunk := range chunks {
-		// A repair recognizes a page by the hash of its complete spans.
-		if err := readChunkSpan(ctx, h.objects, &chunk); err != nil {
-			return nil, err
-		}
 		blocks, err := h.ReadChunk(ctx, chunk)
 		if err == nil {
 			err = writer.AdoptChunk(ctx, chunk, blocks)
@@ -102,64 +94,61 @@ func (h *Head) RelistVerified(ctx context.Context, history *wire.HistoryConfig, 
 
 // findUnlistedChunks returns the chunks that lead from h to the verified chain hash of history.
 func (h *Head) findUnlistedChunks(ctx context.Context, history *wire.HistoryConfig) ([]Span, error) {
-	search := chunkSearch{head: h, history: history, names: map[string][]string{}, isVisited: map[string]bool{}}
-	return search.findChunks(ctx, h.Height, h.ChainHash)
+	hash, err := parseHash(h.ChainHash)
+	if err != nil {
+		return nil, err
+	}
+	search := chunkSearch{history: history, lister: heightLister{objects: h.objects, group: "blocks"}, isVisited: map[block.Hash]bool{}}
+	return search.findChunks(ctx, chainTip{height: h.Height, hash: hash})
 }
 
 // findUnlistedBlock returns a head that is only for reading height, which is above h.Height. Its chunk may be of another history.
 func (h *Head) findUnlistedBlock(ctx context.Context, height block.Height) (*Head, error) {
-	listings := map[string][]string{}
-	for first := height; first > h.Height; first-- {
-		names, err := listObjectsAt(ctx, h.objects, listings, "blocks", first)
-		if err != nil {
+	lister := heightLister{objects: h.objects, group: "blocks"}
+	listed, err := lister.listObjects(ctx, h.Height+1, height)
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range slices.Backward(listed) {
+		if chunk, _, _, err := readUnlistedChunk(ctx, h.objects, object); err == nil && chunk.Last >= height {
+			return &Head{Manifest: Manifest{Number: h.Number, Height: chunk.Last, Spans: []Span{chunk}}, objects: h.objects}, nil
+		} else if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
-		}
-		for _, name := range names {
-			chunk := Span{Name: name, First: first}
-			if err := readChunkSpan(ctx, h.objects, &chunk); err == nil && chunk.Last >= height {
-				return &Head{Manifest: Manifest{Number: h.Number, Height: chunk.Last, Spans: []Span{chunk}}, objects: h.objects}, nil
-			} else if err != nil && !errors.Is(err, ErrDamaged) {
-				return nil, err
-			}
 		}
 	}
 	return nil, fmt.Errorf("%s has no chunk with height %d", h.objects, height)
 }
 
-// chunkSearch is a depth-first search for the chunks that lead to the verified chain hash. Several chunks can start at
-// one height, since a writer that loses the race for a manifest leaves its own, which may be of another history.
+// chunkSearch is a depth-first search for the chunks that lead to the verified chain hash. Several chunks can start at one height.
 type chunkSearch struct {
-	head    *Head
 	history *wire.HistoryConfig
-	// names has the listing of each directory, and isVisited the chain hashes from which the search has continued.
-	names     map[string][]string
-	isVisited map[string]bool
+	lister  heightLister
+	// isVisited has the chain hashes from which the search has continued.
+	isVisited map[block.Hash]bool
 }
 
-// findChunks returns the chunks from the block after height, which has chainHash, up to the verified height. The error
-// wraps ErrDamaged if there are none.
-func (s *chunkSearch) findChunks(ctx context.Context, height block.Height, chainHash string) ([]Span, error) {
-	if chainHash == s.history.GetVerifiedChainHash() {
+// findChunks returns the chunks from the block after tip up to the verified height. The error wraps ErrDamaged if there are none.
+func (s *chunkSearch) findChunks(ctx context.Context, tip chainTip) ([]Span, error) {
+	if tip.hash.String() == s.history.GetVerifiedChainHash() {
 		return nil, nil
 	}
-	notFoundErr := fmt.Errorf("%s is %w: no chunks from height %d lead to the verified chain hash", s.head.objects, ErrDamaged, height+1)
-	if s.isVisited[chainHash] || uint64(height) >= s.history.GetVerifiedHeight() {
+	notFoundErr := fmt.Errorf("%s is %w: no chunks from height %d lead to the verified chain hash", s.lister.objects, ErrDamaged, tip.height+1)
+	if s.isVisited[tip.hash] || uint64(tip.height) >= s.history.GetVerifiedHeight() {
 		return nil, notFoundErr
 	}
-	s.isVisited[chainHash] = true
-	names, err := listObjectsAt(ctx, s.head.objects, s.names, "blocks", height+1)
+	s.isVisited[tip.hash] = true
+	listed, err := s.lister.listObjects(ctx, tip.height+1, tip.height+1)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		last, err := s.readLastEntry(ctx, name, chainHash)
+	for _, object := range listed {
+		chunk, next, err := s.readChunk(ctx, object, tip)
 		var chunks []Span
 		if err == nil {
-			chunks, err = s.findChunks(ctx, last.Height, last.ChainHash.String())
+			chunks, err = s.findChunks(ctx, next)
 		}
 		if err == nil {
-			// Without a Size, each read checks the hash of the whole chunk.
-			return slices.Insert(chunks, 0, Span{Name: name, First: height + 1, Last: last.Height, LastTime: last.Timestamp}), nil
+			return slices.Insert(chunks, 0, chunk), nil
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
@@ -167,24 +156,17 @@ func (s *chunkSearch) findChunks(ctx context.Context, height block.Height, chain
 	return nil, notFoundErr
 }
 
-// readLastEntry returns the last entry of the chunk name. The error wraps ErrDamaged unless its entries extend parentHash.
-func (s *chunkSearch) readLastEntry(ctx context.Context, name, parentHash string) (entry block.Entry, _ error) {
-	data, err := readObject(ctx, s.head.objects, name)
-	if err != nil {
-		return entry, err
-	}
-	var content pollardv1.ListRawBlocksResponse
-	var chainHash block.Hash
-	digest, err := hex.DecodeString(parentHash)
-	copy(chainHash[:], digest)
-	if errors.Join(err, proto.Unmarshal(data, &content)) != nil || len(content.GetBlocks()) == 0 {
-		return entry, newDamageError(s.head.objects, name, "it is not a chunk")
-	}
-	for _, raw := range content.GetBlocks() {
-		entry, err = block.DecodeEntry(raw.GetEntry())
-		if chainHash = block.ExtendChainHash(chainHash, entry.Height, entry.Timestamp, entry.Header.Hash()); err != nil || entry.ChainHash != chainHash {
-			return entry, newDamageError(s.head.objects, name, "it does not extend chain hash %s", parentHash)
+// readChunk returns the span of object, and the tip after it. The error wraps ErrDamaged unless its entries extend tip.
+func (s *chunkSearch) readChunk(ctx context.Context, object listedObject, tip chainTip) (Span, chainTip, error) {
+	chunk, blocks, _, err := readUnlistedChunk(ctx, s.lister.objects, object)
+	for _, raw := range blocks {
+		entry, err := block.DecodeEntry(raw.GetEntry())
+		if err == nil {
+			err = tip.extend(&entry)
+		}
+		if err != nil {
+			return chunk, tip, newDamageError(s.lister.objects, object.name, "%v", err)
 		}
 	}
-	return entry, nil
+	return chunk, tip, err
 }

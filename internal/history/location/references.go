@@ -22,7 +22,7 @@ func (h *Head) AddReferences(ctx context.Context, readPart func(int) ([]byte, er
 	if err != nil {
 		return h, err
 	}
-	for range maxReplacementAttempts {
+	for range maxCommitAttempts {
 		switch newest, err := h.Refresh(ctx); {
 		case err != nil:
 			return h, err

@@ -2,14 +2,9 @@ package location
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -35,37 +30,12 @@ func (h *Head) ReadSnapshot(ctx context.Context, name string) (*wire.HistorySnap
 	return snapshot, err
 }
 
-// RepairSnapshot is ReadSnapshot, but first writes a damaged object again. A verified snapshot is part of the cluster's
-// configuration, which the next block records.
-func (h *Head) RepairSnapshot(ctx context.Context, name string) (*wire.HistorySnapshot, error) {
-	snapshot, damage := h.ReadSnapshot(ctx, name)
-	if !errors.Is(damage, ErrDamaged) {
-		return snapshot, damage
+// GetShardSnapshot returns an empty snapshot, which stands for the genesis, if snapshot is nil.
+func GetShardSnapshot(snapshot *wire.HistorySnapshot, shard int) *wire.ShardSnapshot {
+	if snapshot == nil {
+		return new(wire.ShardSnapshot)
 	}
-	var millions, units uint64
-	if _, err := fmt.Sscanf(name, "snapshots/%d/%d-", &millions, &units); err != nil {
-		return nil, damage
-	}
-	height := millions*1e6 + units
-	for raw, err := range h.ReadBlocks(ctx, block.Height(height+1), h.Height) {
-		var record *wire.ChainRecord
-		if err == nil {
-			record, err = DecodeRecord(raw)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w, and its repair has failed: %w", damage, err)
-		}
-		if snapshot = record.GetConfig().GetHistory().GetSnapshot(); snapshot.GetName() == name {
-			snapshot.Name = ""
-			if _, err := h.WriteSnapshot(ctx, snapshot); err != nil {
-				return nil, err
-			}
-			return h.ReadSnapshot(ctx, name)
-		} else if snapshot.GetHeight() > height {
-			break
-		}
-	}
-	return nil, fmt.Errorf("%w, and no block records that snapshot", damage)
+	return snapshot.GetShards()[shard]
 }
 
 // GetEndHeight returns the height of the newest block in any shard's part of snapshot.
@@ -93,34 +63,6 @@ func (h *Head) ReadChainState(ctx context.Context, name string) (*chain.State, e
 	return chain.DecodeState(data)
 }
 
-// RepairChainState writes the orderers' state in the object name again if that is damaged. It replays the blocks from the
-// state in baseName, or from the genesis if that is not an earlier one.
-func (h *Head) RepairChainState(ctx context.Context, name, baseName string) error {
-	_, damage := h.ReadChainState(ctx, name)
-	if !errors.Is(damage, ErrDamaged) {
-		return damage
-	}
-	if baseName >= name { // Names sort by height.
-		baseName = ""
-	}
-	state, err := h.ReadChainState(ctx, baseName)
-	if err != nil {
-		return err
-	}
-	replayer := Writer{state: state}
-	for raw, err := range h.ReadBlocks(ctx, state.Height+1, h.Height) {
-		if err == nil {
-			_, err = replayer.replayBlocks([]*pollardv1.RawBlock{raw})
-		}
-		if err != nil {
-			return fmt.Errorf("%w, and its repair has failed: %w", damage, err)
-		}
-		if prefix := formatHeightPrefix("chain", uint64(state.Height)); strings.HasPrefix(name, prefix) {
-			if _, err = writeObject(ctx, h.objects, prefix, state.Encode()); err == nil {
-				_, err = h.ReadChainState(ctx, name)
-			}
-			return err
-		}
-	}
-	return damage
+func (h *Head) writeChainState(ctx context.Context, state *chain.State) (string, error) {
+	return writeObject(ctx, h.objects, formatHeightPrefix("chain", uint64(state.Height)), state.Encode())
 }

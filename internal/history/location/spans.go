@@ -27,6 +27,9 @@ type Span struct {
 	Size int `json:",omitempty"`
 	// TableChecksum is that of the chunk's offset table, which ties a range read to this object. It is 0 if that was listed before cluster version 4.
 	TableChecksum uint32 `json:",omitempty"`
+	// IsLost marks a span of level 0 that has no object. Its LastTime may be too early. End is set if the cluster knew it.
+	IsLost bool     `json:",omitempty"`
+	End    ChainEnd `json:",omitzero"`
 }
 
 // appendSpan returns spans with chunk at the end, and writes the pages that are then full.

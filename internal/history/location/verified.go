@@ -13,7 +13,33 @@ import (
 func (h *Head) RecordVerified(config *wire.Config, snapshot *wire.HistorySnapshot) {
 	history := config.GetHistory()
 	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = h.Number, uint64(h.Height), snapshot
-	history.VerifiedChainHash = h.ChainHash
+	history.VerifiedChainHash, history.LostRanges = h.ChainHash, h.ListLostRanges()
+}
+
+// OpenRepaired returns the manifest of h's last repair and its snapshot, if history has yet to switch to those, and otherwise nil.
+// The repair has read back all that they list.
+func (h *Head) OpenRepaired(ctx context.Context, history *wire.HistoryConfig) (*Head, *wire.HistorySnapshot, error) {
+	if !h.IsRepairPending(history) {
+		return nil, nil, nil
+	}
+	repaired, err := OpenManifest(ctx, h.objects, h.RelistedManifest)
+	if err != nil || repaired.listsSnapshot(history.GetSnapshot()) {
+		return repaired, history.GetSnapshot(), err
+	}
+	if repaired.Snapshot == "" {
+		return nil, nil, nil
+	}
+	snapshot, err := repaired.ReadSnapshot(ctx, repaired.Snapshot)
+	if err != nil || snapshot.GetHeight() < history.GetColdHeight() {
+		return nil, nil, err
+	}
+	return repaired, snapshot, nil
+}
+
+// IsRepairPending reports whether m continues a repair that follows the verified manifest of history. Before cluster version 5,
+// the cluster reads such a manifest back like any other.
+func (m *Manifest) IsRepairPending(history *wire.HistoryConfig) bool {
+	return history.GetVerifiedManifest() != 0 && m.RelistedManifest > history.GetVerifiedManifest() && !isSharedNumber(m.RelistedManifest)
 }
 
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one,
@@ -63,7 +89,11 @@ func (h *Head) checkChainHash(ctx context.Context, height block.Height, expected
 	if height == 0 {
 		actual = h.ChainID
 	} else if height < h.Height {
-		entry, _, err := h.NewReader().ReadBlock(ctx, height)
+		record, _, err := h.readRecordOrEnd(ctx, height)
+		if err != nil {
+			return err
+		}
+		entry, err := block.DecodeEntry(record.GetEntry())
 		if err != nil {
 			return err
 		}

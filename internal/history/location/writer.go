@@ -41,9 +41,11 @@ type Writer struct {
 	// WrittenBytes counts the chunks.
 	WrittenBytes int64
 
-	head    *Head
-	state   *chain.State
-	decoder block.BodyDecoder
+	head  *Head
+	state *chain.State
+	// backfill is nil unless state is above Next.Height, as after a loss. The blocks up to it are checked by their hash chain alone.
+	backfill *chainTip
+	decoder  block.BodyDecoder
 	// These count the chunks after Next.ChainState.
 	newChunkCount, newChunkBytes int
 }
@@ -67,6 +69,11 @@ func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
 	w.setBase(base.Manifest)
 	if w.state, err = base.ReadChainState(ctx, base.ChainState); err != nil {
 		return nil, err
+	}
+	if w.state.Height > base.Height {
+		w.backfill = &chainTip{height: base.Height, timestamp: base.GetLastTime()}
+		w.backfill.hash, err = parseHash(base.ChainHash)
+		return w, err
 	}
 	// Format 1 has neither a state nor pages, and its chunks lack their times.
 	if base.ChainState == "" {
@@ -105,30 +112,34 @@ func (w *Writer) Head() *Head { return w.head }
 // View returns the orderers' view after the last block. It is valid until the writer next changes.
 func (w *Writer) View() *chain.View { return &w.state.View }
 
+// IsBackfilling reports whether the writer's state, and so View, is above its last block.
+func (w *Writer) IsBackfilling() bool { return w.backfill != nil }
+
+func (w *Writer) getTip() chainTip {
+	if w.backfill != nil {
+		return *w.backfill
+	}
+	return chainTip{height: w.state.Height, timestamp: w.state.Timestamp, hash: w.state.ChainHash}
+}
+
 // AppendBlocks stores the blocks that follow Next.Height. It writes several chunks concurrently if they exceed
 // chunkBytes, since one connection to an object store carries only a part of what a node's link does.
 func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock) error {
 	var chunks []Span
 	var weight uint64
-	firstHeight := w.state.Height + 1
+	firstHeight := w.getTip().height + 1
 	for remaining := blocks; len(remaining) > 0; {
-		count, first := countChunkBlocks(remaining), w.state.Height+1
+		count, first := countChunkBlocks(remaining), w.getTip().height+1
 		chunkWeight, err := w.replayBlocks(remaining[:count])
 		if err != nil {
 			return fmt.Errorf("the cluster's blocks do not continue those in %s: %w", w.head.objects, err)
 		}
-		chunks = append(chunks, Span{First: first, Last: w.state.Height, LastTime: w.state.Timestamp})
+		chunks = append(chunks, Span{First: first, Last: w.getTip().height, LastTime: w.getTip().timestamp})
 		remaining, weight = remaining[count:], weight+chunkWeight
 	}
 	err := parallel.ForEach(len(chunks), maxConcurrentWrites, func(index int) error {
 		chunk := &chunks[index]
-		data, err := encodeChunk(blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
-		if err != nil {
-			return err
-		}
-		chunk.Size, chunk.TableChecksum = len(data), chunk.getTableChecksum(data)
-		chunk.Name, err = writeObject(ctx, w.head.objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
-		return err
+		return writeChunk(ctx, w.head.objects, chunk, blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
 	})
 	if err != nil {
 		return err
@@ -153,15 +164,17 @@ func (w *Writer) AdoptChunk(ctx context.Context, chunk Span, blocks []*pollardv1
 	if err != nil {
 		return newDamageError(w.head.objects, chunk.Name, "%v", err)
 	}
-	chunk.LastTime = w.state.Timestamp
+	chunk.LastTime = w.getTip().timestamp
 	return w.listChunks(ctx, []Span{chunk}, weight)
 }
 
 func (w *Writer) replayBlocks(blocks []*pollardv1.RawBlock) (weight uint64, _ error) {
 	for _, raw := range blocks {
-		height := w.state.Height + 1
+		height := w.getTip().height + 1
 		decoded, err := DecodeBlock(raw, len(w.state.Shards), &w.decoder)
-		if err == nil {
+		if err == nil && w.backfill != nil {
+			err = w.extendBackfill(&decoded.Entry)
+		} else if err == nil {
 			err = decoded.Replay(w.state)
 		}
 		if err != nil {
@@ -172,8 +185,19 @@ func (w *Writer) replayBlocks(blocks []*pollardv1.RawBlock) (weight uint64, _ er
 	return weight, nil
 }
 
+func (w *Writer) extendBackfill(entry *block.Entry) error {
+	if err := w.backfill.extend(entry); err != nil || entry.Height < w.state.Height {
+		return err
+	}
+	if entry.ChainHash != w.state.ChainHash {
+		return newDamageError(w.head.objects, w.Next.ChainState, "it has chain hash %s, expected %s", w.state.ChainHash, entry.ChainHash)
+	}
+	w.backfill = nil
+	return nil
+}
+
 func (w *Writer) listChunks(ctx context.Context, chunks []Span, weight uint64) (err error) {
-	w.Next.Height, w.Next.ChainHash, w.Next.Weight = w.state.Height, w.state.ChainHash.String(), w.Next.Weight+weight
+	w.Next.Height, w.Next.ChainHash, w.Next.Weight = w.getTip().height, w.getTip().hash.String(), w.Next.Weight+weight
 	for _, chunk := range chunks {
 		w.newChunkCount, w.newChunkBytes = w.newChunkCount+1, w.newChunkBytes+chunk.estimateSize()
 		if w.Next.Spans, err = appendSpan(ctx, w.head.objects, w.Next.Spans, chunk); err != nil {
@@ -183,13 +207,13 @@ func (w *Writer) listChunks(ctx context.Context, chunks []Span, weight uint64) (
 	return nil
 }
 
-// WriteChainState stores the orderers' state at Next.Height, which must not be 0, as Next.ChainState.
+// WriteChainState stores the orderers' state at Next.Height, which must not be 0, as Next.ChainState. It does nothing while IsBackfilling.
 func (w *Writer) WriteChainState(ctx context.Context) (err error) {
 	if w.state.Config == nil {
 		return errors.New("the first block of the chain has no configuration")
 	}
-	if w.newChunkCount > 0 {
-		w.Next.ChainState, err = writeObject(ctx, w.head.objects, formatHeightPrefix("chain", uint64(w.state.Height)), w.state.Encode())
+	if w.newChunkCount > 0 && w.backfill == nil {
+		w.Next.ChainState, err = w.head.writeChainState(ctx, w.state)
 		w.newChunkCount, w.newChunkBytes = 0, 0
 	}
 	return err

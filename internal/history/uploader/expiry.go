@@ -35,7 +35,7 @@ func (e *expiry) tick() {
 	if history.GetRequestedHeight() > history.GetColdHeight() {
 		interval = minExpiryInterval
 	}
-	if head.Uploader != e.Name || history.GetColdHeight() >= history.GetSnapshot().GetHeight() {
+	if head.Uploader != e.Name || history.GetColdHeight() >= history.GetSnapshot().GetHeight() || location.IsIncomplete(history.GetSnapshot()) {
 		e.err = nil
 		return
 	}

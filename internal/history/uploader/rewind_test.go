@@ -2,15 +2,16 @@ package uploader
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -62,14 +63,15 @@ func TestRewindKeepsARepairThatIsNotVerified(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, objects, chain := t.Context(), objectstoretest.New("memory"), locationtest.NewChain(t, 1, repairedHeight)
-			uploadBlocks(t, createWriter(t, objects, chain), chain.Raw)
+			uploaded := uploadBlocks(t, createWriter(t, objects, chain), chain.Raw)
 			// The repair replaces the lost chunk of height 2 with one of another name.
 			deleteObjects(objects, "blocks/000000/000002")
-			repairer := createWriter(t, objects, chain)
-			for _, blocks := range [][]*pollardv1.RawBlock{chain.Raw[:1], chain.Raw[1:3], chain.Raw[3:17], chain.Raw[17:verifiedHeight], chain.Raw[verifiedHeight:]} {
-				requireNoError(t, repairer.AppendBlocks(ctx, blocks))
-			}
-			head, err := repairer.CommitReplacements(ctx)
+			chain.Raw[1].Proof = []byte("another encoding")
+			repair, err := uploaded.StartRepair(ctx, location.RepairSource{ReadBlocks: func(first, _ block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
+				return func(yield func(*pollardv1.RawBlock, error) bool) { yield(chain.Raw[first-1], nil) }
+			}}, func(block.Height) {})
+			requireNoError(t, err)
+			head, err := repair.Commit(ctx, nil)
 			requireNoError(t, err)
 			writer, err := location.OpenWriter(ctx, head, head)
 			requireNoError(t, err)
@@ -90,8 +92,7 @@ func TestRewindKeepsARepairThatIsNotVerified(t *testing.T) {
 	}
 }
 
-// See journal/upload-without-any-chain-state.md.
-func TestKnownBugUploadStopsWithoutAnExpiredChunkAndEveryLaterChainState(t *testing.T) {
+func TestWriterOpensWithoutItsChainState(t *testing.T) {
 	const expiredHeight, snapshotHeight = 10, 17
 	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, snapshotHeight)
 	head := uploadBlocks(t, createWriter(t, objects, chain), chain.Raw)
@@ -100,7 +101,4 @@ func TestKnownBugUploadStopsWithoutAnExpiredChunkAndEveryLaterChainState(t *test
 	objects.DeleteObject(head.ChainState)
 	_, err := openPreferredWriter(head, config, damageAttempts)
 	requireNoError(t, err)
-	deleteObjects(objects, "blocks/000000/000010")
-	_, err = openPreferredWriter(head, config, damageAttempts)
-	knownbug.ExpectFailure(t, "blocks/000000/000010.* is missing", err)
 }

@@ -33,8 +33,13 @@ func (s *session) isSnapshotDue(manifest *location.Manifest) bool {
 	view := s.Chain.View()
 	history := view.Config.GetHistory()
 	previous := history.GetSnapshot()
-	if history.GetVerifiedManifest() == 0 || manifest.PendingSnapshot != "" || manifest.Snapshot != previous.GetName() ||
-		uint64(manifest.Height) <= previous.GetHeight() {
+	if history.GetVerifiedManifest() == 0 || manifest.PendingSnapshot != "" || manifest.Snapshot != previous.GetName() || manifest.IsRepairPending(history) {
+		return false
+	}
+	if location.IsIncomplete(previous) {
+		return true
+	}
+	if uint64(manifest.Height) <= previous.GetHeight() {
 		return false
 	}
 	var accountCount uint64
@@ -76,21 +81,14 @@ func (s *session) newRound(writer *location.Writer, previous *wire.HistorySnapsh
 		Timestamp: uint64(view.Timestamp), Weight: writer.Next.Weight, Manifest: writer.Next.Number,
 	}}
 	for shard := range view.Shards {
-		base := getShardSnapshot(previous, shard)
-		if r.snapshot.Shards = append(r.snapshot.Shards, base); uint64(view.Shards[shard].Number) > base.GetNumber() {
+		base := location.GetShardSnapshot(previous, shard)
+		r.snapshot.Shards = append(r.snapshot.Shards, base)
+		if uint64(view.Shards[shard].Number) > base.GetNumber() || base.GetIsIncomplete() {
 			r.exports[shard].request = &wire.ShardSnapshotRequest{Id: r.id, ShardId: uint32(shard), MinNumber: uint64(view.Shards[shard].Number), Previous: base}
 			r.remainingCount++
 		}
 	}
 	return r
-}
-
-// getShardSnapshot returns an empty snapshot, which stands for the genesis, if snapshot is nil.
-func getShardSnapshot(snapshot *wire.HistorySnapshot, shard int) *wire.ShardSnapshot {
-	if snapshot == nil {
-		return new(wire.ShardSnapshot)
-	}
-	return snapshot.GetShards()[shard]
 }
 
 func (r *round) tick() {

@@ -125,7 +125,8 @@ func (u *upload) listWriterOpeners(head *location.Head) []writerOpener {
 	openNewest := func() (*location.Writer, error) { return location.OpenWriter(u.ctx, head, head) }
 	openFromSnapshot := func() (*location.Writer, error) { return location.OpenWriterFromSnapshot(u.ctx, head, config) }
 	openVerified := func() (*location.Writer, error) {
-		base, err := location.OpenManifest(u.ctx, head.Objects(), config.GetHistory().GetVerifiedManifest())
+		// A manifest from before a repair lists the objects that it has replaced.
+		base, err := location.OpenManifest(u.ctx, head.Objects(), max(config.GetHistory().GetVerifiedManifest(), head.RelistedManifest))
 		if err != nil {
 			return nil, err
 		}
@@ -146,9 +147,6 @@ func (u *upload) listWriterOpeners(head *location.Head) []writerOpener {
 		openers = []writerOpener{openFromSnapshot}
 	case config.GetHistory().GetVerifiedManifest() == 0:
 		openers = []writerOpener{createWriter}
-	case head.RelistedManifest > config.GetHistory().GetVerifiedManifest():
-		// The verified manifest lists the lost chunks that `pollard backup --repair` has replaced since.
-		openers = []writerOpener{openFromSnapshot, openVerified}
 	default:
 		openers = []writerOpener{openVerified, openFromSnapshot}
 	}
@@ -241,7 +239,7 @@ func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 		u.round = nil // `set-history` has replaced the snapshot that the round continues.
 	}
 	finished := u.takeFinishedSnapshot(writer.Next.Height + block.Height(len(blocks)))
-	startsRound := u.round == nil && finished == nil && u.isSnapshotDue(&writer.Next)
+	startsRound := u.round == nil && finished == nil && !writer.IsBackfilling() && u.isSnapshotDue(&writer.Next)
 	previous := u.getHistory().GetSnapshot()
 	u.runBlocking(func() (err error) {
 		if len(blocks) > 0 {
@@ -288,6 +286,9 @@ func (u *upload) describeCluster(next *location.Manifest, view *chain.View, heig
 	next.Endpoints, next.Settings, next.SealLocation = liveness.ListEndpoints(config), location.NewSettings(config), ""
 	if height == view.Height {
 		next.SealLocation = config.GetSeal().GetLocation()
+	}
+	if next.IsRepairPending(config.GetHistory()) {
+		return // The chain is about to take the repair's snapshot.
 	}
 	// A pending snapshot continues next.Snapshot. If the chain has another one, it is verified by now, or never will be.
 	if name := config.GetHistory().GetSnapshot().GetName(); name != next.Snapshot || name == next.PendingSnapshot {

@@ -93,13 +93,21 @@ func (v *verifier) getRank(head *location.Head) int {
 
 func (v *verifier) startReadBack(head *location.Head, history *wire.HistoryConfig) {
 	v.isBusy = true
-	snapshot := history.GetSnapshot()
-	v.runBlocking(func() (err error) {
+	snapshot, verified := history.GetSnapshot(), head
+	v.runBlocking(func() error {
+		// If the repair's manifest stays damaged, all that it has changed is read back, and its snapshot is dropped.
+		repaired, replacement, err := head.OpenRepaired(v.ctx, history)
+		if err != nil && (!errors.Is(err, location.ErrDamaged) || v.damageCount < damageAttempts-1) {
+			return err
+		} else if err == nil && repaired != nil {
+			verified, snapshot = repaired, replacement
+			return nil
+		}
 		if err = v.readBlocks(head); err == nil && head.PendingSnapshot != "" && head.PendingSnapshot != snapshot.GetName() {
 			snapshot, err = v.readSnapshot(head, snapshot)
 		}
 		return err
-	}, func(err error) { v.finishReadBack(head, snapshot, err) })
+	}, func(err error) { v.finishReadBack(head, verified, snapshot, err) })
 }
 
 // readBlocks runs off the loop.
@@ -133,14 +141,15 @@ func (v *verifier) readSnapshot(head *location.Head, previous *wire.HistorySnaps
 	err = v.readBack.CheckObject(v.ctx, head, snapshot.GetChainState())
 	reader := head.NewReader()
 	for shard := 0; err == nil && shard < len(snapshot.GetShards()); shard++ {
-		if next, base := snapshot.GetShards()[shard], getShardSnapshot(previous, shard); next.GetName() != base.GetName() {
+		if next, base := snapshot.GetShards()[shard], location.GetShardSnapshot(previous, shard); next.GetName() != base.GetName() {
 			err = v.readBack.CheckOnce(next.GetName(), func() error { return v.Shards.VerifySnapshot(v.ctx, reader, next, base) })
 		}
 	}
 	return snapshot, err
 }
 
-func (v *verifier) finishReadBack(head *location.Head, snapshot *wire.HistorySnapshot, err error) {
+// finishReadBack records verified, which is head or the manifest of its last repair.
+func (v *verifier) finishReadBack(head, verified *location.Head, snapshot *wire.HistorySnapshot, err error) {
 	v.recordResult("read-back", &v.err, err)
 	if err != nil {
 		v.failureCount++
@@ -153,7 +162,7 @@ func (v *verifier) finishReadBack(head *location.Head, snapshot *wire.HistorySna
 		case history.GetVerifiedManifest() != v.baseNumber || history.GetDamagedManifest() > head.RepairedManifest || chain.IsReplaced(config):
 			return false
 		case err == nil:
-			head.RecordVerified(config, snapshot)
+			verified.RecordVerified(config, snapshot)
 			return true
 		case v.damageCount >= damageAttempts && v.canRewind():
 			history.DamagedManifest, v.damageCount = head.Number, 0

@@ -115,6 +115,21 @@ func (c *Chain) GetChainHash(height block.Height) block.Hash {
 	return c.Blocks[height-1].Entry.ChainHash
 }
 
+// StartGeneration gives all later blocks an epoch of generation.
+func (c *Chain) StartGeneration(generation block.Generation) {
+	tips := make([]block.Header, ShardCount)
+	for index := range c.Blocks {
+		tips[c.Blocks[index].Header.Shard] = c.Blocks[index].Header
+	}
+	for shard, tip := range tips {
+		var hash block.Hash
+		if tip.Number > 0 {
+			hash = tip.Hash()
+		}
+		c.builders[shard] = state.NewBuilder(c.builders[shard].State().Clone(), c.ChainID, generation.FirstEpoch()+1, tip.Number, hash)
+	}
+}
+
 // Payments returns the model's payments, in global order.
 func (c *Chain) Payments() []Payment { return c.model.payments }
 

@@ -177,6 +177,11 @@ func hasErrorCode(err error, code string) bool {
 
 func isAccessDenied(err error) bool { return hasErrorCode(err, minio.AccessDenied) }
 
+// isQuotaExceeded knows the codes of MinIO and Ceph.
+func isQuotaExceeded(err error) bool {
+	return hasErrorCode(err, "XMinioStorageFull") || hasErrorCode(err, "XMinioAdminBucketQuotaExceeded") || hasErrorCode(err, "QuotaExceeded")
+}
+
 // downloadObject repeats a download whose body is cut. minio-go repeats only a request that gets no response.
 func (b *bucketStore) downloadObject(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
 	for attempt := 1; ; attempt++ {

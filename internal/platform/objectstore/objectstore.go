@@ -29,6 +29,11 @@ func IsWriteProtected(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || isAccessDenied(err)
 }
 
+// IsFull reports whether err, the result of a write, means that the store or its quota has no space.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || isQuotaExceeded(err)
+}
+
 // Store holds objects under slash-separated names. It is safe for concurrent use.
 type Store interface {
 	// WriteObject creates or replaces an object, atomically and durably. A write that has failed may still take effect,

@@ -46,7 +46,7 @@ func newRetryingStore(inner Store, warn func(string)) *retryingStore {
 }
 
 func (s *retryingStore) isTemporary(err error) bool {
-	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
+	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse && !isQuotaExceeded(err) {
 		status := response.StatusCode
 		return status >= http.StatusInternalServerError && status != http.StatusNotImplemented ||
 			status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || response.Code == "RequestTimeout"

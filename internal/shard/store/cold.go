@@ -100,14 +100,21 @@ func (s *Store) readColdBlock(number block.Number, height block.Height) (block.E
 
 func readLocationBlock(ctx context.Context, location Location, shard block.ShardID, number block.Number, height block.Height) (block.Entry, []byte, error) {
 	entry, encoded, err := location.ReadBlock(ctx, height)
-	if err != nil {
-		return block.Entry{}, nil, index.NewUnavailableError("read height %d: %v", height, err)
-	}
-	if header := &entry.Header; header.Shard != shard || header.Number != number {
-		return block.Entry{}, nil, index.NewUnavailableError("height %d has block %d of shard %d, expected block %d of shard %d",
-			height, header.Number, header.Shard, number, shard)
+	if err = checkLocationBlock(&entry, err, shard, number, height); err != nil {
+		return block.Entry{}, nil, err
 	}
 	return entry, encoded, nil
+}
+
+// checkLocationBlock takes the result of a read of height, and returns an ErrUnavailable unless that is block number of shard.
+func checkLocationBlock(entry *block.Entry, readErr error, shard block.ShardID, number block.Number, height block.Height) error {
+	if readErr != nil {
+		return index.NewUnavailableError("read height %d: %v", height, readErr)
+	}
+	if header := &entry.Header; header.Shard != shard || header.Number != number {
+		return index.NewUnavailableError("height %d has block %d of shard %d, expected block %d of shard %d", height, header.Number, header.Shard, number, shard)
+	}
+	return nil
 }
 
 // coldStateSlots limits the whole states that the reads of a process hold in memory.

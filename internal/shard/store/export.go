@@ -28,6 +28,8 @@ type snapshotDescriptor struct {
 	StateObjects []string
 	// Spans cover the blocks from 1 to Number.
 	Spans [treeCount][]index.Span
+	// Entry is the encoded entry of block Number, for when that block is lost. It is set only from cluster version 5 on.
+	Entry []byte `json:",omitempty"`
 }
 
 // readDescriptor returns the descriptor of snapshot, which is empty if that has no block.
@@ -76,7 +78,7 @@ func (s *Store) ExportSnapshot(previous *wire.ShardSnapshot, done func(*wire.Sha
 func (s *Store) exportSnapshot(previous *wire.ShardSnapshot) (*wire.ShardSnapshot, error) {
 	if tipNumber := uint64(s.Tip().Header.Number); tipNumber < previous.GetNumber() {
 		return nil, fmt.Errorf("the replica has block %d, and the previous snapshot block %d", tipNumber, previous.GetNumber())
-	} else if tipNumber == previous.GetNumber() {
+	} else if tipNumber == previous.GetNumber() && (tipNumber == 0 || !previous.GetIsIncomplete()) {
 		return &wire.ShardSnapshot{Name: previous.GetName(), Number: tipNumber, Height: previous.GetHeight()}, nil
 	}
 	if missing := s.GetMissingHistoryNumber(); uint64(missing) > previous.GetNumber() {
@@ -90,33 +92,73 @@ func (s *Store) exportSnapshot(previous *wire.ShardSnapshot) (*wire.ShardSnapsho
 	if err != nil {
 		return nil, err
 	}
-	next := snapshotDescriptor{Version: formatVersion, ChainID: s.options.ChainID.String(), Shard: s.options.Shard, Number: entry.Header.Number}
+	next := snapshotDescriptor{Number: entry.Header.Number, Spans: descriptor.Spans}
+	if entry.Header.Format >= block.Format5 || previous.GetIsIncomplete() {
+		next.Entry = entry.AppendEncoding(nil)
+	}
 	if next.StateObjects, err = s.writeStateObjects(exported, next.Number); err != nil {
 		return nil, err
 	}
-	// The history tree goes first, because the ID tree's entries take their heights from it.
-	converter := entryConverter{firstNumber: uint64(descriptor.Number) + 1}
-	export := index.Export{
-		Previous: descriptor.Spans[historyTree], LastNumber: uint64(next.Number), LastHeight: uint64(entry.Height),
-		LocalKeys: &index.KeyRange{First: firstSegmentKey, Last: math.MaxUint64},
-		Convert:   converter.convertHistoryEntry, Attachments: next.StateObjects, Pace: s.newPacer(func() bool { return false }),
+	pace := s.newPacer(func() bool { return false })
+	if previous.GetIsIncomplete() {
+		err = s.completeLostSpans(&next, pace)
 	}
-	if next.Spans[historyTree], err = s.trees[historyTree].ExportEntries(export); err != nil {
-		return nil, err
+	if err == nil && index.GetLastNumber(next.Spans[historyTree]) < uint64(next.Number) {
+		err = s.exportEntries(&next, entry.Height, pace)
 	}
-	if err := converter.checkBlocks(next.Number); err != nil {
-		return nil, err
-	}
-	export.Previous, export.Convert, export.Attachments, export.LocalKeys = descriptor.Spans[idTree], converter.convertIDEntry, nil, nil
-	if next.Spans[idTree], err = s.trees[idTree].ExportEntries(export); err != nil {
-		return nil, err
-	}
-	data, err := json.Marshal(next)
 	if err != nil {
 		return nil, err
 	}
-	name, err := s.options.Location.WriteObject(s.ctx, fmt.Sprintf("%ssnapshot-%d", s.options.getObjectPrefix(), next.Number), data)
-	return &wire.ShardSnapshot{Name: name, Number: uint64(next.Number), Height: uint64(entry.Height)}, err
+	return s.options.writeDescriptor(s.ctx, next, entry.Height)
+}
+
+// completeLostSpans limits the lost spans of next to the cold blocks, and uploads the ID entries that the store keeps for those. Without
+// them, a store that is installed from the location could not tell whether any random ID is new.
+func (s *Store) completeLostSpans(next *snapshotDescriptor, pace index.Pace) error {
+	cold := s.cold.Load()
+	if cold.Number > next.Number {
+		return fmt.Errorf("the blocks up to %d have become cold during the export of block %d", cold.Number, next.Number)
+	}
+	for tree, spans := range next.Spans {
+		next.Spans[tree] = index.TrimLostSpans(spans, uint64(cold.Number), uint64(cold.Height))
+	}
+	return s.trees[idTree].ExportLocalEntries(next.Spans[idTree], func(span *index.Span, entry *index.Entry) {
+		// The block's own height is lost. A read of this one fails, unless it has that very block.
+		if entry.Values[1]&heightFlag == 0 {
+			entry.Values[1] = heightFlag | span.LastHeight
+		}
+	}, pace)
+}
+
+// exportEntries extends the spans of next to its block, which is at height.
+func (s *Store) exportEntries(next *snapshotDescriptor, height block.Height, pace index.Pace) (err error) {
+	// The history tree goes first, because the ID tree's entries take their heights from it.
+	converter := entryConverter{firstNumber: index.GetLastNumber(next.Spans[historyTree]) + 1}
+	export := index.Export{
+		Previous: next.Spans[historyTree], LastNumber: uint64(next.Number), LastHeight: uint64(height),
+		LocalKeys: &index.KeyRange{First: firstSegmentKey, Last: math.MaxUint64},
+		Convert:   converter.convertHistoryEntry, Attachments: next.StateObjects, Pace: pace,
+	}
+	if next.Spans[historyTree], err = s.trees[historyTree].ExportEntries(export); err != nil {
+		return err
+	}
+	if err := converter.checkBlocks(next.Number); err != nil {
+		return err
+	}
+	export.Previous, export.Convert, export.Attachments, export.LocalKeys = next.Spans[idTree], converter.convertIDEntry, nil, nil
+	next.Spans[idTree], err = s.trees[idTree].ExportEntries(export)
+	return err
+}
+
+// writeDescriptor completes and stores descriptor, whose block is at height.
+func (o *Options) writeDescriptor(ctx context.Context, descriptor snapshotDescriptor, height block.Height) (*wire.ShardSnapshot, error) {
+	descriptor.Version, descriptor.ChainID, descriptor.Shard = formatVersion, o.ChainID.String(), o.Shard
+	data, err := json.Marshal(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	name, err := o.Location.WriteObject(ctx, fmt.Sprintf("%ssnapshot-%d", o.getObjectPrefix(), descriptor.Number), data)
+	return &wire.ShardSnapshot{Name: name, Number: uint64(descriptor.Number), Height: uint64(height)}, err
 }
 
 func (o *Options) getObjectPrefix() string { return fmt.Sprintf("shards/%04d/", o.Shard) }
@@ -164,6 +206,15 @@ func (c *entryConverter) convertHistoryEntry(entry *index.Entry) {
 		c.heights = append(c.heights, entry.Values[0])
 	} else {
 		entry.Values[0] = 0 // The position of the body or the commit; see blockInfo.appendEntries.
+	}
+}
+
+// skipLostBlocks passes the blocks that follow the converted ones in spans without a table.
+func (c *entryConverter) skipLostBlocks(spans []index.Span) {
+	for _, span := range spans {
+		if next := c.firstNumber + uint64(len(c.heights)); !span.HasTable() && span.FirstNumber <= next && next <= span.LastNumber {
+			*c = entryConverter{firstNumber: span.LastNumber + 1}
+		}
 	}
 }
 

@@ -17,6 +17,17 @@ import (
 // ErrInvalidSnapshot means that a snapshot's objects are intact, and that their content is wrong.
 var ErrInvalidSnapshot = errors.New("the snapshot is invalid")
 
+// LostError is an error of Location.ReadBlock for a block that the location records as lost.
+type LostError interface {
+	error
+	IsLost() bool
+}
+
+func isLost(err error) bool {
+	lost, isFound := errors.AsType[LostError](err)
+	return isFound && lost.IsLost()
+}
+
 // errorRecorder keeps the first error of a Location's reads. ErrUnavailable hides whether a read has failed, an object is
 // damaged, or its content is wrong.
 type errorRecorder struct {
@@ -25,7 +36,7 @@ type errorRecorder struct {
 }
 
 func (r *errorRecorder) recordError(err error) error {
-	if err != nil {
+	if err != nil && !isLost(err) { // A snapshot may do without a lost block.
 		r.firstErr.CompareAndSwap(nil, &err)
 	}
 	return err
@@ -66,24 +77,32 @@ func VerifySnapshot(ctx context.Context, location Location, chainID block.Hash, 
 }
 
 func verifySnapshot(ctx context.Context, location Location, chainID block.Hash, snapshot, previous *wire.ShardSnapshot) error {
-	if snapshot.GetName() == previous.GetName() && snapshot.GetNumber() == previous.GetNumber() {
+	if snapshot.GetName() == previous.GetName() && snapshot.GetNumber() == previous.GetNumber() && snapshot.GetIsIncomplete() == previous.GetIsIncomplete() {
 		return nil
 	}
 	verified, err := readDescriptor(ctx, location, chainID, previous)
 	if err != nil {
 		return err
 	}
-	descriptor, _, _, err := readSnapshotState(ctx, location, chainID, snapshot)
+	descriptor, err := readDescriptor(ctx, location, chainID, snapshot)
+	if err == nil && descriptor.Number > 0 && (descriptor.StateObjects != nil || !snapshot.GetIsIncomplete()) {
+		_, _, err = descriptor.readState(ctx, location, block.Height(snapshot.GetHeight()))
+	}
 	if err != nil {
 		return err
 	}
 	converter := entryConverter{firstNumber: uint64(verified.Number) + 1}
-	visitors := [treeCount]func(index.Entry){idTree: func(index.Entry) {}, historyTree: func(entry index.Entry) { converter.convertHistoryEntry(&entry) }}
+	lostSpans := slices.DeleteFunc(slices.Clone(descriptor.Spans[historyTree]), func(span index.Span) bool { return span.HasTable() })
+	visitors := [treeCount]func(index.Entry){idTree: func(index.Entry) {}, historyTree: func(entry index.Entry) {
+		converter.skipLostBlocks(lostSpans)
+		converter.convertHistoryEntry(&entry)
+	}}
 	for tree, visit := range visitors {
 		if err := index.VerifySpans(ctx, location, descriptor.Spans[tree], verified.Spans[tree], visit); err != nil {
 			return err
 		}
 	}
+	converter.skipLostBlocks(lostSpans)
 	return converter.checkBlocks(descriptor.Number)
 }
 
@@ -109,34 +128,52 @@ func ListSnapshotObjects(ctx context.Context, location Location, chainID block.H
 	return listed, nil
 }
 
-// readSnapshotState returns the state of snapshot after checking it against its ordered entry.
-func readSnapshotState(ctx context.Context, location Location, chainID block.Hash, snapshot *wire.ShardSnapshot) (*snapshotDescriptor, *state.State, block.Entry, error) {
-	descriptor, err := readDescriptor(ctx, location, chainID, snapshot)
-	if err != nil {
-		return nil, nil, block.Entry{}, err
+// readState returns the state of the descriptor's block, which is at height, after checking it against that block's entry.
+func (d *snapshotDescriptor) readState(ctx context.Context, location Location, height block.Height) (*state.State, block.Entry, error) {
+	entry, _, err := location.ReadBlock(ctx, height)
+	if isLost(err) && d.Entry != nil {
+		entry, err = block.DecodeEntry(d.Entry)
 	}
-	entry, _, err := readLocationBlock(ctx, location, descriptor.Shard, descriptor.Number, block.Height(snapshot.GetHeight()))
-	if err != nil {
-		return nil, nil, entry, err
+	if err = checkLocationBlock(&entry, err, d.Shard, d.Number, height); err != nil {
+		return nil, entry, err
 	}
-	exported, err := readStateObjects(ctx, location, descriptor.StateObjects)
+	exported, err := readStateObjects(ctx, location, d.StateObjects)
 	if err != nil {
-		return nil, nil, entry, err
+		return nil, entry, err
 	}
 	if root := exported.ComputeRoot(); root != entry.Header.NewRoot {
-		return nil, nil, entry, fmt.Errorf("snapshot %s has state root %v, expected %v", snapshot.GetName(), root, entry.Header.NewRoot)
+		return nil, entry, fmt.Errorf("the snapshot of block %d of shard %d has state root %v, expected %v", d.Number, d.Shard, root, entry.Header.NewRoot)
 	}
-	return descriptor, exported, entry, nil
+	return exported, entry, nil
+}
+
+// ReadSnapshotState returns the state of snapshot, which must have a block, and that block's entry. It blocks. Its errors are
+// those of VerifySnapshot.
+func ReadSnapshotState(ctx context.Context, location Location, chainID block.Hash, snapshot *wire.ShardSnapshot) (exported *state.State, entry block.Entry, _ error) {
+	recorder := &errorRecorder{Location: location}
+	descriptor, err := readDescriptor(ctx, recorder, chainID, snapshot)
+	if err == nil {
+		exported, entry, err = descriptor.readState(ctx, recorder, block.Height(snapshot.GetHeight()))
+	}
+	if err != nil {
+		return nil, entry, recorder.findCause(ctx, err)
+	}
+	return exported, entry, nil
 }
 
 // InstallSnapshot replaces options.Directory with a store whose tip is the block of snapshot, and whose blocks are all
 // cold. It reads the state and the entries of random and future-dated IDs. It blocks, and does nothing if snapshot
 // has no block. A failed read returns the location's own error.
 func InstallSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
+	return installWithKeyLimit(ctx, options, snapshot, 0)
+}
+
+// installWithKeyLimit downloads no ID entry below minKeyLimit.
+func installWithKeyLimit(ctx context.Context, options Options, snapshot *wire.ShardSnapshot, minKeyLimit uint64) error {
 	if snapshot.GetNumber() == 0 {
 		return nil
 	}
-	installer, err := StageSnapshot(ctx, options, snapshot)
+	installer, err := stageWithKeyLimit(ctx, options, snapshot, minKeyLimit)
 	if err != nil {
 		return err
 	}
@@ -145,17 +182,25 @@ func InstallSnapshot(ctx context.Context, options Options, snapshot *wire.ShardS
 
 // StageSnapshot is InstallSnapshot without the last step, Installer.Finish. snapshot must have a block.
 func StageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) (*Installer, error) {
+	return stageWithKeyLimit(ctx, options, snapshot, 0)
+}
+
+func stageWithKeyLimit(ctx context.Context, options Options, snapshot *wire.ShardSnapshot, minKeyLimit uint64) (*Installer, error) {
 	recorder := &errorRecorder{Location: options.Location}
 	options.Location = recorder
-	installer, err := stageSnapshot(ctx, options, snapshot)
+	installer, err := stageSnapshot(ctx, options, snapshot, minKeyLimit)
 	if errors.Is(err, ErrUnavailable) {
 		return nil, recorder.findCause(ctx, err)
 	}
 	return installer, err
 }
 
-func stageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) (*Installer, error) {
-	descriptor, exported, entry, err := readSnapshotState(ctx, options.Location, options.ChainID, snapshot)
+func stageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot, minKeyLimit uint64) (*Installer, error) {
+	descriptor, err := readDescriptor(ctx, options.Location, options.ChainID, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	exported, entry, err := descriptor.readState(ctx, options.Location, block.Height(snapshot.GetHeight()))
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +214,7 @@ func stageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSna
 	options.Directory = installer.staging
 	installed := newEmptyManifest(&options)
 	installed.IndexedNumber, installed.Cold = descriptor.Number, newColdInfo(&entry, descriptor)
+	installed.Cold.IDKeyLimit = max(installed.Cold.IDKeyLimit, minKeyLimit)
 	if installed.Snapshot, err = writeSnapshotFile(options.FS, options.Directory, exported, &entry); err != nil {
 		return nil, err
 	}

@@ -1,19 +1,17 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
 // Before cluster version 5, an archive could leave blocks that the nodes cannot read. So the history tree has copies of the
 // records that bind references, and of the references of holds. This release reads none. It writes them for blocks of the
-// earlier formats, since the previous release may open the store again, and `backup --repair` must reproduce exported tables.
+// earlier formats, since the previous release may open the store again.
 const (
 	// The key of a hold's reference is firstHoldKey with a hash of the hold's key.
 	firstHoldKey = 1 << 60
@@ -32,10 +30,6 @@ func (s *Store) appendCopyEntries(entries []index.Entry, body *block.Body) []ind
 		if hold := &body.Operations[position]; hold.Kind == block.KindHold && hold.Result == block.ResultOK && hold.Reference != "" {
 			entries = appendByteEntries(entries, firstHoldKey|s.hashTerm(hold.From, string(hold.ID[:]))>>5, body.Number, []byte(hold.Reference))
 		}
-	}
-	if s.omittedCopyEntryCount < s.options.OmittedCopyEntryCount {
-		s.omittedCopyEntryCount += len(appendReferenceEntries(nil, body))
-		return entries
 	}
 	return appendReferenceEntries(entries, body)
 }
@@ -63,17 +57,4 @@ func appendByteEntries(entries []index.Entry, key uint64, number block.Number, d
 		entries = append(entries, index.Entry{Key: key, Number: uint64(number), Values: values})
 	}
 	return entries
-}
-
-// CountHistoryEntries returns the entries in the top-level history tables of snapshot, which include the copies. It reads
-// only the snapshot's descriptor, and blocks.
-func CountHistoryEntries(ctx context.Context, location Location, chainID block.Hash, snapshot *wire.ShardSnapshot) (count int, _ error) {
-	descriptor, err := readDescriptor(ctx, location, chainID, snapshot)
-	if err != nil {
-		return 0, err
-	}
-	for _, span := range descriptor.Spans[historyTree] {
-		count += span.EntryCount
-	}
-	return count, nil
 }

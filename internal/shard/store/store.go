@@ -50,9 +50,6 @@ type Options struct {
 	Location Location
 	// GetOrderingTime, if not nil, returns the time of a recent height or 0. It is called from any goroutine, and must not block.
 	GetOrderingTime func(block.Height) block.Timestamp
-	// OmittedCopyEntryCount makes the store index blocks as cluster version 3 did, without the copies of unique references,
-	// until it has omitted that many entries. It is only for reproducing exports.
-	OmittedCopyEntryCount int
 	// OnError is called on the loop, at most once, when background work finds damage or lacks file descriptors or
 	// memory. The owner then closes the store. Any other background error, or any with a nil OnError, goes to Loop.Fail.
 	OnError func(error)
@@ -109,9 +106,6 @@ type Store struct {
 
 // content is what a Store shares with the results of its WithContext.
 type content struct {
-	// omittedCopyEntryCount rises to Options.OmittedCopyEntryCount. It belongs to the loop.
-	omittedCopyEntryCount int
-
 	options  Options
 	catalog  *catalog
 	log      *blockLog

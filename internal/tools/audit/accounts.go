@@ -47,6 +47,10 @@ func (a *auditor) loadGenesis(ctx context.Context) error {
 	a.shards = make([]*shardAuditor, len(shards))
 	reportStart := func(shard int) { a.reportProgress("Hashing the genesis of shard", uint64(shard), uint64(len(shards))) }
 	err = runInParallel(ctx, len(shards), reportStart, func(shard int) error {
+		var err error
+		if a.shards[shard], err = a.loadBaseShard(ctx, block.ShardID(shard)); err != nil || a.shards[shard] != nil {
+			return err
+		}
 		shardState, err := readOpeningState(ctx, block.ShardID(shard))
 		if err != nil {
 			return err

@@ -42,6 +42,8 @@ type Options struct {
 	TemporaryDirectory string
 	// ReadOpeningState, if not nil, supplies imported opening balances, which a cluster with archived blocks cannot.
 	ReadOpeningState func(context.Context, block.ShardID) (*state.State, error)
+	// Base, if not nil, replaces the genesis as the start. Imported opening balances then need ReadOpeningState.
+	Base *Base
 	// Progress, if not nil, gets a line each second.
 	Progress io.Writer
 }
@@ -63,6 +65,8 @@ type Report struct {
 	ProverKeys []string `json:"prover_keys"`
 	// UnprovenRanges has the blocks whose proofs were lost before a restore. They were re-executed like all others.
 	UnprovenRanges []HeightRange `json:"unproven_ranges,omitempty"`
+	// BaseHeight is 0, or the height of the snapshot from which the audit has started. It has checked no block up to that height.
+	BaseHeight uint64 `json:"base_height,omitempty"`
 }
 
 // HeightRange includes both ends.
@@ -78,8 +82,11 @@ func (r *Report) String() string {
   %d cross-shard credits consumed exactly once, %d incoming
   %d balances match the replay and sum to the supply of %d
   prover keys: %s`,
-		r.Height, r.ChainHash, r.Height, r.ProofCount, r.OperationCount, r.RejectionCount,
+		r.Height, r.ChainHash, r.Height-r.BaseHeight, r.ProofCount, r.OperationCount, r.RejectionCount,
 		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, r.Supply, strings.Join(r.ProverKeys, "\n               "))
+	if r.BaseHeight > 0 {
+		text += fmt.Sprintf("\n  heights 1 to %d not audited, since blocks among them are lost: the audit starts from the snapshot at that height", r.BaseHeight)
+	}
 	for _, unproven := range r.UnprovenRanges {
 		text += fmt.Sprintf("\n  heights %d to %d re-executed without proofs, which were lost before a restore", unproven.First, unproven.Last)
 	}
@@ -89,6 +96,7 @@ func (r *Report) String() string {
 type auditor struct {
 	source           Source
 	readOpeningState func(context.Context, block.ShardID) (*state.State, error)
+	base             *Base
 	genesis          *wire.Genesis
 	chainID          block.Hash
 	height           uint64
@@ -112,7 +120,7 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 	if options.ChainHash != (block.Hash{}) && options.ChainHash.String() != chainInfo.GetChainHash() {
 		return nil, fmt.Errorf("the cluster has chain hash %s at height %d, expected %s", chainInfo.GetChainHash(), chainInfo.GetHeight(), options.ChainHash)
 	}
-	a := &auditor{source: source, readOpeningState: options.ReadOpeningState, height: chainInfo.GetHeight(), progress: options.Progress, progressAt: time.Now()}
+	a := &auditor{source: source, readOpeningState: options.ReadOpeningState, base: options.Base, height: chainInfo.GetHeight(), progress: options.Progress, progressAt: time.Now()}
 	if a.genesis, err = evidence.DecodeGenesis(chainInfo.GetGenesis()); err != nil {
 		return nil, err
 	}
@@ -123,6 +131,11 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 	a.rejections = newRejectionChecker(a.genesis, func(id block.AccountID) bool {
 		return a.shards[id.Shard(len(a.shards))].builder.State().HasAccount(id)
 	})
+	if a.base != nil {
+		if err := a.startFromBase(); err != nil {
+			return nil, err
+		}
+	}
 	if a.facts, err = newFactLog(options.TemporaryDirectory); err != nil {
 		return nil, err
 	}
@@ -142,6 +155,9 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 func (a *auditor) buildReport() *Report {
 	report := &Report{ChainID: a.chainID.String(), Height: a.height, ChainHash: a.chain.hash.String(), Supply: a.genesis.GetSupply()}
 	report.UnprovenRanges = a.chain.unprovenRanges
+	if a.base != nil {
+		report.BaseHeight = uint64(a.base.Chain.View.Height)
+	}
 	for _, shard := range a.shards {
 		report.ProverKeys = append(report.ProverKeys, shard.proverKeys...)
 		report.ProofCount += shard.proofCount

@@ -33,7 +33,7 @@ func (b *orderedBlock) mayLackProof() bool {
 func (b *orderedBlock) isUnproven() bool { return b.mayLackProof() && len(b.raw.GetProof()) == 0 }
 
 func (a *auditor) replayChain(ctx context.Context) error {
-	for blocks, err := range IterateBlocks(ctx, a.source, 1, a.height) {
+	for blocks, err := range IterateBlocks(ctx, a.source, uint64(a.chain.height)+1, a.height) {
 		if err != nil {
 			return err
 		}

@@ -147,13 +147,14 @@ func (a *auditor) checkFacts(ctx context.Context) error {
 		a.reportProgress("Checking IDs and refunds, partition", uint64(index), partitionCount)
 	}
 	return runInParallel(ctx, partitionCount, reportStart, func(index int) error {
-		return a.facts.visitGroups(index, checkFactGroup)
+		return a.facts.visitGroups(index, func(group factGroup) error { return checkFactGroup(group, a.base != nil) })
 	})
 }
 
 // checkFactGroup checks a group that has all the facts of its keys. It keeps totals only for payments
-// that were refunded, which it learns in a first scan.
-func checkFactGroup(group factGroup) error {
+// that were refunded, which it learns in a first scan. If hasBase is set, a payment without facts may precede the
+// base, and its first refund supplies its totals.
+func checkFactGroup(group factGroup, hasBase bool) error {
 	usedKeys, totals := make(map[scopedKey]struct{}, group.estimatedCount/2), make(map[scopedKey]block.PaymentTotals)
 	err := group.scanFacts(func(f *fact) error {
 		switch key, usedCount := (scopedKey{f.key, f.scope}), len(usedKeys); f.kind {
@@ -175,6 +176,13 @@ func checkFactGroup(group factGroup) error {
 		key := scopedKey{f.key, f.scope}
 		if f.kind == factRefund && isRefundCredit[key] {
 			totals[key] = block.PaymentTotals{}
+		}
+		if _, isKnown := externalIDs[key]; hasBase && !isKnown && f.kind >= factRefund {
+			totals[key], externalIDs[key] = f.totals, f.externalID
+		}
+		// A refund with its own external ID does not show the payment's.
+		if f.kind >= factRefund && externalIDs[key] == ownExternalID {
+			externalIDs[key] = f.externalID
 		}
 		switch actual, isRefunded := totals[key]; {
 		case !isRefunded || f.kind == factKeyUse:

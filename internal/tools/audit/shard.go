@@ -18,6 +18,9 @@ type shardAuditor struct {
 	builder *state.Builder
 	facts   *factLog
 	epoch   block.Epoch
+	// baseNumber and baseHash are those of the block with which builder starts, if that is not the genesis.
+	baseNumber block.Number
+	baseHash   block.Hash
 	// Consecutive blocks may share a proof. run describes lastProof, and runWeight the blocks seen under it.
 	lastProof  []byte
 	run        evidence.ProvenRun
@@ -36,14 +39,14 @@ func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
 	if err := s.checkProof(ordered); err != nil {
 		return err
 	}
-	replayed, err := s.builder.ReplayBlock(header, ordered.raw.GetBody())
+	body, outbox, err := s.executeBlock(ordered)
 	if err != nil {
 		return err
 	}
-	ordered.consumed, ordered.outbox = replayed.Body.Segments, replayed.Outbox
-	for index := range replayed.Body.Operations {
+	ordered.consumed, ordered.outbox = body.Segments, outbox
+	for index := range body.Operations {
 		s.operationCount++
-		operation := &replayed.Body.Operations[index]
+		operation := &body.Operations[index]
 		if operation.Result != block.ResultOK {
 			s.rejectionCount++
 		}
@@ -51,7 +54,7 @@ func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
 			ordered.rejections = append(ordered.rejections, new(*operation))
 		}
 	}
-	return s.facts.recordBody(replayed.Body, s.builder.State().ShardCount())
+	return s.facts.recordBody(body, s.builder.State().ShardCount())
 }
 
 func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {

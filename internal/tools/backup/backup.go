@@ -1,4 +1,4 @@
-// Package backup implements the commands that write a location through the public API: backup and archive. They use
+// Package backup implements the commands that write a location through the public API: backup, repair and archive. They use
 // the same writer and format as a cluster's own upload.
 package backup
 
@@ -8,10 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"os"
 	"reflect"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,13 +33,11 @@ const (
 // ProgressFunc receives the height that an action has reached. Calls are frequent.
 type ProgressFunc func(action string, height, lastHeight block.Height)
 
-// Options configure Write and Archive.
+// Options configure Write, Archive and Repair.
 type Options struct {
 	Cluster  Cluster
 	Objects  objectstore.Store
 	Progress ProgressFunc
-	// Repair reads every chunk, and copies the blocks of each damaged or missing one again.
-	Repair bool
 	// Timeout bounds a wait in which the cluster's own upload makes no progress.
 	Timeout time.Duration
 
@@ -73,8 +69,8 @@ func Write(ctx context.Context, options Options) (*Result, error) {
 	options.chunkBytes, options.manifestChunks = cmp.Or(options.chunkBytes, location.MaxChunkBytes), cmp.Or(options.manifestChunks, defaultManifestChunks)
 	for conflictCount := 0; ; conflictCount++ {
 		result, err := (&run{Options: options}).extendBackup(ctx)
-		if errors.Is(err, location.ErrDamaged) && !options.Repair {
-			err = fmt.Errorf("%w; 'pollard backup --repair' copies again what the nodes still hold", err)
+		if errors.Is(err, location.ErrDamaged) {
+			err = fmt.Errorf("%w; see \"Repair\" in docs/backup.md, and 'pollard backup --repair'", err)
 		}
 		if !errors.Is(err, location.ErrConflict) || conflictCount == maxConflicts {
 			return result, err
@@ -90,10 +86,8 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 	var err error
 	switch settings := r.getSettings(); {
 	case r.isHistoryLocation():
-		if err = r.repairInPlace(ctx); err == nil {
-			result.Head, err = r.waitForUpload(ctx, lastHeight)
-		}
-	case r.Repair || r.head.IsCopy() || r.head.Height != lastHeight || !reflect.DeepEqual(r.head.Settings, settings):
+		result.Head, err = r.waitForUpload(ctx, lastHeight)
+	case r.head.IsCopy() || r.head.Height != lastHeight || !reflect.DeepEqual(r.head.Settings, settings):
 		if err = r.writeBlocks(ctx, lastHeight, settings); err == nil {
 			result.Head, result.WrittenBytes = r.writer.Head(), r.writer.WrittenBytes
 		}
@@ -105,7 +99,7 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	result.NewBlockCount = uint64(result.Height - r.head.Height)
-	return result, result.CheckPresence(ctx)
+	return result, cmp.Or(result.CheckPresence(ctx), result.CheckRestorable(ctx))
 }
 
 func (r *run) isHistoryLocation() bool {
@@ -169,25 +163,6 @@ func (r *run) getSettings() location.Settings {
 	}
 }
 
-// repairInPlace is the repair of a location whose manifests the cluster writes. The same blocks encode to the same
-// objects, so it needs a manifest only for a chunk that an earlier release has encoded differently, or whose
-// heights only a lost page recorded.
-func (r *run) repairInPlace(ctx context.Context) (err error) {
-	if !r.Repair {
-		return nil
-	}
-	if err := r.openWriter(ctx); err != nil {
-		return err
-	}
-	if err := r.repairChunks(ctx); err != nil {
-		return err
-	}
-	if r.head, err = r.writer.CommitReplacements(ctx); err != nil {
-		return err
-	}
-	return Verify(ctx, r.head, 1, r.head.Height, r.Progress)
-}
-
 // waitForUpload returns a head of at least height, which the cluster itself writes.
 func (r *run) waitForUpload(ctx context.Context, height block.Height) (*location.Head, error) {
 	head := r.head
@@ -200,7 +175,8 @@ func (r *run) waitForUpload(ctx context.Context, height block.Height) (*location
 		if err != nil {
 			return 0, false, err
 		}
-		return head.Height, !head.IsEmpty(), nil
+		// After a loss, a restore needs the snapshot that the cluster is about to write.
+		return head.Height, !head.IsEmpty() && head.CheckRestorable(ctx) == nil, nil
 	})
 	return head, err
 }
@@ -212,7 +188,7 @@ func (o *Options) waitForHeight(ctx context.Context, task string, target block.H
 		switch height, isValid, err := getHeight(); {
 		case err != nil || isValid && height >= target:
 			return err
-		case height > reached:
+		case min(height, target) > reached:
 			reached, progressTime = height, time.Now()
 			o.Progress("The cluster has handled", height, target)
 		case time.Since(progressTime) > o.Timeout:
@@ -224,17 +200,16 @@ func (o *Options) waitForHeight(ctx context.Context, task string, target block.H
 }
 
 func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings location.Settings) error {
+	if lost := r.listLostRanges(); len(lost) > 0 && lost[len(lost)-1].Last > r.head.Height {
+		return fmt.Errorf("%s ends at height %d, and in the cluster %v. A backup above them needs a snapshot: copy the objects of %s with any tool",
+			r.Objects, r.head.Height, lost[len(lost)-1], r.settings.GetHistory().GetLocation())
+	}
 	if err := r.openWriter(ctx); err != nil {
 		return err
 	}
 	next := &r.writer.Next
 	r.writer.Generation, r.writer.ClusterVersion = block.Generation(r.chain.GetGeneration()), r.settings.GetClusterVersion()
 	next.Settings, next.LastGeneration = settings, max(next.LastGeneration, r.writer.Generation)
-	if r.Repair {
-		if err := r.repairChunks(ctx); err != nil {
-			return err
-		}
-	}
 	if err := r.copyBlocks(ctx, lastHeight); err != nil {
 		return err
 	}
@@ -242,15 +217,20 @@ func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings
 }
 
 func (r *run) openWriter(ctx context.Context) (err error) {
-	if !r.head.IsEmpty() && !r.Repair {
+	if !r.head.IsEmpty() {
 		r.writer, err = location.OpenWriter(ctx, r.head, r.head)
 		return err
 	}
-	genesis, err := evidence.DecodeGenesis(r.chain.GetGenesis())
-	if err != nil {
-		return err
+	origin, err := r.newOriginSource(ctx)
+	if err == nil {
+		r.writer, err = location.CreateWriter(ctx, r.head, origin)
 	}
-	r.writer, err = location.CreateWriter(ctx, r.head, location.OriginSource{
+	return err
+}
+
+func (r *run) newOriginSource(ctx context.Context) (location.OriginSource, error) {
+	genesis, err := evidence.DecodeGenesis(r.chain.GetGenesis())
+	return location.OriginSource{
 		Genesis: genesis,
 		LoadState: func(shard block.ShardID) (*state.State, error) {
 			data, err := callMethod(ctx, r.Cluster, services.fetchOpeningState, shard)
@@ -260,90 +240,7 @@ func (r *run) openWriter(ctx context.Context) (err error) {
 			return state.ReadState(bytes.NewReader(data))
 		},
 		ReadReferences: r.newReferenceReader(ctx),
-	})
-	return err
-}
-
-// repairChunks brings the writer from height 0 to the head's height.
-func (r *run) repairChunks(ctx context.Context) error {
-	next := &r.writer.Next
-	next.Snapshot, next.PendingSnapshot, next.RepairedManifest = r.head.Snapshot, r.head.PendingSnapshot, r.head.RepairedManifest
-	next.RelistedManifest = r.head.Number + 1
-	if err := r.head.RepairPages(ctx); err != nil {
-		return err
-	}
-	for chunk, err := range r.recoverChunks(ctx, 1) {
-		if errors.Is(err, location.ErrDamaged) {
-			break // In a plain backup, the chunks after a page that is still damaged are all copied again.
-		} else if err != nil {
-			return err
-		}
-		blocks, err := r.head.ReadChunk(ctx, chunk)
-		if errors.Is(err, location.ErrDamaged) {
-			if err = r.copyBlocks(ctx, chunk.Last); err != nil {
-				err = fmt.Errorf("the backup is %w: repair %s: %w; later chunks written again: %d", location.ErrDamaged, chunk.Name, err, r.rewriteChunks(ctx, chunk.Last+1))
-				err = errors.Join(err, r.head.RepairPages(ctx))
-			}
-		} else if err == nil {
-			err = r.writer.AdoptChunk(ctx, chunk, blocks)
-		}
-		if err != nil {
-			return err
-		}
-		r.Progress("Checked", chunk.Last, r.head.Height)
-	}
-	if next.Height > 0 && next.Height == r.head.Height && next.ChainHash != r.head.ChainHash {
-		return fmt.Errorf("the backup is %w: its chunks lead to chain hash %s, expected %s", location.ErrDamaged, next.ChainHash, r.head.ChainHash)
-	}
-	return nil
-}
-
-// recoverChunks lists the chunks from height first on. It ends at a damaged page only in a plain backup, and if the
-// cluster can serve all blocks from that page on.
-func (r *run) recoverChunks(ctx context.Context, first block.Height) iter.Seq2[location.Span, error] {
-	var maxPageHeight block.Height
-	if r.isHistoryLocation() {
-		maxPageHeight = r.head.Height
-	} else if r.settings.GetHistory().GetLocation() == "" {
-		maxPageHeight = block.Height(r.settings.GetArchivedHeight())
-	}
-	return r.head.RecoverChunks(ctx, first, maxPageHeight)
-}
-
-// rewriteChunks is for the damaged chunks from height first on, which the writer cannot reach. It writes them again under
-// their names, and returns their number. The nodes hold the newest blocks, so it goes backward, up to the first failure.
-func (r *run) rewriteChunks(ctx context.Context, first block.Height) (rewrittenCount int) {
-	var damagedChunks []location.Span
-	for chunk, err := range r.recoverChunks(ctx, first) {
-		if err == nil {
-			_, err = r.head.ReadChunk(ctx, chunk)
-		}
-		if chunk.Name == "" || err != nil && !errors.Is(err, location.ErrDamaged) {
-			break
-		} else if err != nil {
-			damagedChunks = append(damagedChunks, chunk)
-		}
-		r.Progress("Checked", chunk.Last, r.head.Height)
-	}
-damagedChunkLoop:
-	for _, chunk := range slices.Backward(damagedChunks) {
-		var blocks []*pollardv1.RawBlock
-		size := 0
-		for raw, err := range iterateBlocks(ctx, r.Cluster, chunk.First, chunk.Last) {
-			if err != nil {
-				return rewrittenCount
-			} else if size > 2*location.MaxChunkBytes {
-				continue damagedChunkLoop // This is a gap of several chunks.
-			}
-			blocks, size = append(blocks, raw), size+proto.Size(raw)
-		}
-		if isRewritten, err := r.head.RewriteChunk(ctx, chunk, blocks); err != nil {
-			break
-		} else if isRewritten {
-			rewrittenCount++
-		}
-	}
-	return rewrittenCount
+	}, err
 }
 
 // copyBlocks adds the blocks up to lastHeight. It writes every manifest but the last.
@@ -358,7 +255,7 @@ func (r *run) copyBlocks(ctx context.Context, lastHeight block.Height) error {
 			continue
 		}
 		err = r.writer.AppendBlocks(ctx, blocks)
-		if chunkCount++; err == nil && chunkCount%r.manifestChunks == 0 && r.head.Height <= next.Height && next.Height < lastHeight {
+		if chunkCount++; err == nil && chunkCount%r.manifestChunks == 0 && next.Height < lastHeight {
 			err = r.writer.Commit(ctx)
 		}
 		if err != nil {
@@ -370,15 +267,17 @@ func (r *run) copyBlocks(ctx context.Context, lastHeight block.Height) error {
 	return nil
 }
 
-// Verify reads back the origin, and the blocks from height first to last.
+// Verify reads back the origin, and the blocks from height first to last that are not recorded as lost.
 func Verify(ctx context.Context, head *location.Head, first, last block.Height, report ProgressFunc) error {
-	height := first
-	for _, err := range head.ReadBlocks(ctx, first, last) {
+	for raw, err := range head.ReadSurvivingBlocks(ctx, first, last) {
 		if err != nil {
 			return err
 		}
-		report("Verified", height, last)
-		height++
+		entry, err := block.DecodeEntry(raw.GetEntry())
+		if err != nil {
+			return err
+		}
+		report("Verified", entry.Height, last)
 	}
 	return head.VerifyOrigin(ctx)
 }

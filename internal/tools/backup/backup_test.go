@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -73,7 +74,7 @@ func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollard
 }
 
 func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
-	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion}, nil
+	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion, VerifiedManifest: math.MaxUint64}, nil
 }
 
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
@@ -187,9 +188,7 @@ func TestBackupFailsWithoutAnEarlierObjectAndRepairsIt(t *testing.T) {
 			requireNoError(t, errors.Join(err, objects.WriteObject(t.Context(), name, data[:len(data)-1])))
 			requireErrorText(t, cluster.writeBackup(t, objects), name+" is damaged")
 		}
-		options := cluster.newOptions(objects)
-		options.Repair = true
-		result, err := Write(t.Context(), options)
+		result, err := Repair(t.Context(), cluster.newOptions(objects))
 		requireNoError(t, err)
 		requireNoError(t, errors.Join(result.VerifyOrigin(t.Context()), cluster.writeBackup(t, objects)))
 		if count := cluster.requirePrefix(t, objects); count != len(cluster.Raw) {

@@ -55,7 +55,11 @@ func TestBackupHasTheWholeTableOfReferencesIfANodeHasIt(t *testing.T) {
 		var parts []string
 		for _, run := range runs {
 			options := cluster.newOptions(objects)
-			options.Cluster, options.Repair = &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: run.hasTable}, run.isRepair
+			options.Cluster = &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: run.hasTable}
+			if run.isRepair {
+				_, err := Repair(t.Context(), options)
+				requireNoError(t, err)
+			}
 			result, err := Write(t.Context(), options)
 			requireNoError(t, err)
 			parts, err = result.ListReferenceParts(t.Context())

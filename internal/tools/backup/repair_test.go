@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -37,9 +38,12 @@ func repairChunkWithLeaderZones(t *testing.T, isUnsorted bool) error {
 	objects.DeleteObject(objects.ListNames("blocks/")[0])
 	encodeBlock()
 	options := cluster.newOptions(objects)
-	cluster.history, options.Repair = &pollardv1.HistorySettings{Location: objects.String()}, true
-	_, err := Write(t.Context(), options)
-	return err
+	cluster.history = &pollardv1.HistorySettings{Location: objects.String()}
+	result, err := Repair(t.Context(), options)
+	if err != nil {
+		return err
+	}
+	return Verify(t.Context(), result.Head, 1, result.Height, options.Progress)
 }
 
 func TestRepairRewritesAChunkWithLeaderZones(t *testing.T) {
@@ -63,20 +67,75 @@ func (c expiredClient) ListRawBlocks(ctx context.Context, fromHeight uint64, lim
 	return c.fakeClient.ListRawBlocks(ctx, fromHeight, limit)
 }
 
-func TestRepairContinuesAfterADamagedExpiredChunk(t *testing.T) {
+func TestRepairRecordsLostChunksOnlyFromVersion5(t *testing.T) {
 	cluster, objects := newFakeCluster(t, 1, 8), objectstoretest.New("memory")
-	requireNoError(t, cluster.writeBackup(t, objects))
+	head := cluster.uploadChunks(t, objects, 1)
 	names := objects.ListNames("blocks/")
 	for _, height := range []int{2, 4, 5, 7} {
 		requireNoError(t, objects.WriteObject(t.Context(), names[height-1], nil))
 	}
+	_, err := cluster.repairBackup(t, objects, 4)
+	requireErrorText(t, err, "the blocks of heights 2 to 2 are lost. Recording that needs cluster version 5")
+	requireNoError(t, Verify(t.Context(), head, 5, 8, ignoreProgress))
+}
+
+func TestRepairTakesNoFailureOfTheClusterForALoss(t *testing.T) {
+	cluster, objects := newVersion5Cluster(t, 8), objectstoretest.New("memory")
+	head := cluster.uploadChunks(t, objects, 1)
+	objects.DeleteObject(head.Spans[2].Name)
 	options := cluster.newOptions(objects)
-	cluster.history, options.Repair, options.Cluster = &pollardv1.HistorySettings{Location: objects.String()}, true, expiredClient{fakeClient{cluster}, 4}
-	_, repairErr := Write(t.Context(), options)
-	head, err := location.Open(t.Context(), objects)
+	options.Cluster = expiredClient{fakeClient{cluster}, 8}
+	_, err := Repair(t.Context(), options)
+	requireErrorText(t, err, "the block has expired")
+	if newest, err := location.Open(t.Context(), objects); err != nil || newest.Number != head.Number {
+		t.Errorf("the newest manifest is %v with the error %v, expected %d", newest, err, head.Number)
+	}
+}
+
+func TestRepairKeepsTheBlocksOfAConcurrentUpload(t *testing.T) {
+	ctx, cluster, objects := t.Context(), newFakeCluster(t, 1, 40), objectstoretest.New("memory")
+	head := cluster.uploadChunks(t, objects, 1)
+	uploader, err := location.OpenWriter(ctx, head, head)
 	requireNoError(t, err)
-	requireNoError(t, Verify(t.Context(), head, 5, 8, options.Progress))
-	requireErrorText(t, repairErr, names[1]+": read blocks from height 2: the block has expired; later chunks written again: 2")
+	deleteObjects(objects, objects.ListNames("pages/"), objects.ListNames("blocks/")[:32])
+	client, raceCount := objects.Connect(), 0
+	client.Hook = func(operation objectstoretest.Operation, name string) error {
+		if operation == objectstoretest.BeforeWrite && strings.HasPrefix(name, "manifests/") && raceCount < 2 {
+			raceCount++
+			for range 20 {
+				requireNoError(t, errors.Join(uploader.AppendBlocks(ctx, cluster.Extend(1).Raw[uploader.Next.Height:]), uploader.Commit(ctx)))
+			}
+		}
+		return nil
+	}
+	_, err = cluster.repairBackup(t, client, 0)
+	requireNoError(t, err)
+	if cluster.requireComplete(t, objects); raceCount != 2 {
+		t.Errorf("the repair has lost %d races, expected 2", raceCount)
+	}
+}
+
+// The upload cannot replay the blocks after the lost one, so the repair takes the orderers' current state.
+func TestUploadContinuesWithoutAnExpiredChunkAndEveryChainState(t *testing.T) {
+	ctx, cluster, objects := t.Context(), newVersion5Cluster(t, 20), objectstoretest.New("memory")
+	head := cluster.uploadChunks(t, objects, 1)
+	deleteObjects(objects, objects.ListNames("chain/"), []string{head.Spans[9].Name})
+	cluster.Extend(5)
+	result, err := cluster.repairBackup(t, objects, 10)
+	requireNoError(t, err)
+	cluster.Extend(5)
+	// The second writer starts below that state, and passes it.
+	for head = result.Head; int(head.Height) < len(cluster.Raw); {
+		writer, err := location.OpenWriter(ctx, head, head)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(writer.AppendBlocks(ctx, cluster.Raw[head.Height:min(int(head.Height)+3, len(cluster.Raw))]), writer.Commit(ctx)))
+		head = writer.Head()
+	}
+	cluster.requireBlocksOutside(t, head, location.LostRange{First: 10, Last: 10})
+
+	writer, err := location.OpenWriter(ctx, head, result.Head)
+	requireNoError(t, err)
+	requireErrorText(t, writer.AppendBlocks(ctx, newFakeCluster(t, 2, 25).Raw[20:]), "does not extend chain hash")
 }
 
 func TestRepairWritesThePagesOfAHistoryLocationAgain(t *testing.T) {
@@ -93,12 +152,14 @@ func TestRepairWritesThePagesOfAHistoryLocationAgain(t *testing.T) {
 	options.chunkBytes = 1
 	result, err := Write(t.Context(), options)
 	requireNoError(t, err)
-	cluster.history, options.Repair = &pollardv1.HistorySettings{Location: objects.String()}, true
+	cluster.history = &pollardv1.HistorySettings{Location: objects.String()}
 	for level, page := range map[int]location.Span{2: result.Spans[0], 1: result.Spans[1]} {
 		objects.DeleteObject(page.Name)
-		repaired, err := Write(t.Context(), options)
-		if requireNoError(t, err); page.Level != level || repaired.Number != result.Number {
-			t.Errorf("the page has level %d and the manifest number %d, expected %d and %d", page.Level, repaired.Number, level, result.Number)
+		_, err := Repair(t.Context(), options)
+		requireNoError(t, err)
+		if page.Level != level {
+			t.Errorf("the page has level %d, expected %d", page.Level, level)
 		}
+		cluster.requireComplete(t, objects)
 	}
 }

@@ -38,20 +38,27 @@ func VerifySnapshots(ctx context.Context, head *location.Head, report ProgressFu
 
 // verifySnapshot reads the objects that snapshot adds to the previous one.
 func verifySnapshot(ctx context.Context, head *location.Head, chainID block.Hash, snapshot *wire.HistorySnapshot) error {
-	bases := make([]*wire.ShardSnapshot, len(snapshot.GetShards()))
+	var previous *wire.HistorySnapshot
+	var err error
 	if name := snapshot.GetPrevious(); name != "" {
-		previous, err := head.ReadSnapshot(ctx, name)
-		if err != nil {
+		if previous, err = head.ReadSnapshot(ctx, name); err != nil {
 			return err
 		}
-		copy(bases, previous.GetShards())
 	}
+	if err := verifyShards(ctx, head, chainID, snapshot, previous); err != nil {
+		return err
+	}
+	_, err = head.ReadChainState(ctx, snapshot.GetChainState())
+	return err
+}
+
+// verifyShards reads the shards' objects that snapshot adds to previous, which may be nil.
+func verifyShards(ctx context.Context, head *location.Head, chainID block.Hash, snapshot, previous *wire.HistorySnapshot) error {
 	reader := head.NewReader()
 	for shard, next := range snapshot.GetShards() {
-		if err := store.VerifySnapshot(ctx, reader, chainID, next, bases[shard]); err != nil {
+		if err := store.VerifySnapshot(ctx, reader, chainID, next, location.GetShardSnapshot(previous, shard)); err != nil {
 			return err
 		}
 	}
-	_, err := head.ReadChainState(ctx, snapshot.GetChainState())
-	return err
+	return nil
 }

@@ -52,11 +52,28 @@ func (s services) fetchChainHash(ctx context.Context, height block.Height) (stri
 	return chain.GetChainHash(), err
 }
 
-func (s services) fetchOpeningState(ctx context.Context, shard block.ShardID) (data []byte, _ error) {
+func (s services) fetchOpeningState(ctx context.Context, shard block.ShardID) ([]byte, error) {
 	stream, err := s.ReadOpeningState(ctx, &pollardv1.ReadOpeningStateRequest{Shard: uint32(shard)})
 	if err != nil {
 		return nil, err
 	}
+	return joinParts(stream)
+}
+
+func (s services) fetchChainState(ctx context.Context, request *pollardv1.ReadChainStateRequest) ([]byte, error) {
+	stream, err := s.ReadChainState(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return joinParts(stream)
+}
+
+// joinParts returns the data of all responses of stream, and closes it.
+func joinParts[Part interface{ GetData() []byte }](stream interface {
+	Receive() (Part, error)
+	Close() error
+},
+) (data []byte, _ error) {
 	defer func() { _ = stream.Close() }()
 	for {
 		part, err := stream.Receive()

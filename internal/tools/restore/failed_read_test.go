@@ -26,8 +26,9 @@ func TestFailedReadIsNeverDamage(t *testing.T) {
 			}
 			return err
 		},
-		"repair": func(_ objectstore.Store, head *location.Head) error {
-			return RepairSnapshots(t.Context(), head, ignoreProgress)
+		"repair": func(objects objectstore.Store, _ *location.Head) error {
+			_, err := backup.Repair(t.Context(), backup.Options{Objects: objects, Progress: ignoreProgress})
+			return err
 		},
 		"verify": func(_ objectstore.Store, head *location.Head) error {
 			return errors.Join(backup.Verify(t.Context(), head, 1, head.Height, ignoreProgress), backup.VerifySnapshots(t.Context(), head, ignoreProgress))

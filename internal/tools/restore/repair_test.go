@@ -3,26 +3,31 @@ package restore
 import (
 	"bytes"
 	"errors"
-	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
-	"github.com/pollard-pay/pollard/internal/ledger/reference"
-	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
-	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 	"github.com/pollard-pay/pollard/internal/tools/backup"
 )
 
 func ignoreProgress(string, block.Height, block.Height) {}
+
+// repairLocation repairs without a cluster, and requires that all objects are then intact.
+func repairLocation(t *testing.T, objects *objectstoretest.Memory) *backup.RepairResult {
+	t.Helper()
+	result, err := backup.Repair(t.Context(), backup.Options{Objects: objects, Progress: ignoreProgress})
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(backup.Verify(t.Context(), result.Head, 1, result.Height, ignoreProgress), backup.VerifySnapshots(t.Context(), result.Head, ignoreProgress)))
+	return result
+}
 
 func TestRepairWritesStatesAndIndexTablesAgain(t *testing.T) {
 	t.Parallel()
@@ -46,9 +51,8 @@ func TestRepairWritesStatesAndIndexTablesAgain(t *testing.T) {
 		if err := backup.VerifySnapshots(t.Context(), head, ignoreProgress); !errors.Is(err, location.ErrDamaged) {
 			t.Fatalf("with damage to %q, the verification has the error %v", damaged, err)
 		}
-		requireNoError(t, RepairSnapshots(t.Context(), head, ignoreProgress))
-		if names := objects.ListNames(""); !slices.Equal(names, complete.ListNames("")) {
-			t.Errorf("the objects are %q, expected %q", names, complete.ListNames(""))
+		if result := repairLocation(t, objects); result.Snapshot != head.Snapshot {
+			t.Errorf("the snapshot is %s, expected %s, since equal blocks export to equal objects", result.Snapshot, head.Snapshot)
 		}
 		for _, name := range damaged {
 			expected, expectedErr := complete.ReadObject(t.Context(), name)
@@ -68,90 +72,107 @@ func TestRepairWritesSnapshotObjectsAgain(t *testing.T) {
 	objects.DeleteObject(names[0])
 	requireNoError(t, objects.WriteObject(t.Context(), names[1], []byte("damage")))
 	objects.DeleteObject(objects.ListNames("shards/0001/state-")[0])
-	requireNoError(t, RepairSnapshots(t.Context(), head, ignoreProgress))
+	repairLocation(t, objects)
 	requireNoError(t, backup.VerifySnapshots(t.Context(), head, ignoreProgress))
 	if actual := objects.ListNames(""); !slices.Equal(actual, allNames) {
 		t.Errorf("the objects are %q, expected %q", actual, allNames)
 	}
 }
 
-func TestRepairContinuesAfterASnapshotWhoseBlocksAreLost(t *testing.T) {
+func TestRepairReplacesASnapshotThatNoBlockRecords(t *testing.T) {
 	t.Parallel()
 	objects := newLocation(t, nil)
 	head, err := location.Open(t.Context(), objects)
 	requireNoError(t, err)
-	newest, err := head.ReadSnapshot(t.Context(), head.Snapshot)
+	snapshot, err := head.ReadSnapshot(t.Context(), head.Snapshot)
 	requireNoError(t, err)
-	oldest, err := head.ReadSnapshot(t.Context(), newest.GetPrevious())
+	snapshot.Name, snapshot.Weight = "", 1
+	name, err := head.WriteSnapshot(t.Context(), snapshot)
 	requireNoError(t, err)
-	repairable := newest.GetShards()[1].GetName()
-	for _, name := range []string{objects.ListNames("blocks/")[0], oldest.GetShards()[0].GetName(), repairable} {
-		objects.DeleteObject(name)
+	_, err = head.Amend(t.Context(), func(next *location.Manifest) { next.Snapshot = name })
+	requireNoError(t, err)
+	objects.DeleteObject(name)
+	repairLocation(t, objects)
+	config, warnings, err := restoreConfig(t, objects, Options{IsReadOnly: true})
+	if height := config.GetHistory().GetSnapshot().GetHeight(); err != nil || len(warnings) > 0 || height != uint64(head.Height) {
+		t.Errorf("the restore starts from height %d, with the warnings %q and the error %v, expected height %d", height, warnings, err, head.Height)
 	}
-	if err := RepairSnapshots(t.Context(), head, ignoreProgress); !errors.Is(err, location.ErrDamaged) {
-		t.Errorf("the error is %v, expected %v", err, location.ErrDamaged)
-	}
-	_, err = objects.ReadObject(t.Context(), repairable)
-	requireNoError(t, err)
 }
 
-// repairHistoryTables deletes and repairs the history tables of a snapshot whose blocks each have a unique reference. isOld says
-// for each block whether it is indexed as by the previous release.
-func repairHistoryTables(t *testing.T, isOld ...bool) error {
-	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 0)
+// newVersion5Location is newLocation in the generation's own prefix, where a manifest can record a loss.
+func newVersion5Location(t *testing.T) *objectstoretest.Memory {
+	objects := newLocation(t, nil)
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	writer, err := location.OpenWriter(t.Context(), head, head)
+	requireNoError(t, err)
+	writer.ClusterVersion = version.V5
+	requireNoError(t, writer.Commit(t.Context()))
+	return objects
+}
+
+// Each run loses one chunk below the newest snapshot, and a random third of the derived objects.
+func TestRepairedLocationRestoresOrNamesItsLoss(t *testing.T) {
+	t.Parallel()
+	complete, restoredCount := newVersion5Location(t), 0
+	derived := slices.Concat(complete.ListNames("shards/"), complete.ListNames("chain/"), complete.ListNames("snapshots/"))
+	for seed := range uint64(24) {
+		objects, random := complete.Copy("memory"), rand.New(rand.NewPCG(seed, 0))
+		lostName := complete.ListNames("blocks/")[seed%3]
+		objects.DeleteObject(lostName)
+		for _, name := range derived {
+			if random.IntN(3+int(seed)) == 0 {
+				objects.DeleteObject(name)
+			}
+		}
+		result, err := backup.Repair(t.Context(), backup.Options{Objects: objects, Progress: ignoreProgress})
+		requireNoError(t, err)
+		// Only a cluster can replace the orderers' state if none follows the loss.
+		if err := backup.VerifySnapshots(t.Context(), result.Head, ignoreProgress); err != nil && len(objects.ListNames("chain/000000/00004")) > 0 {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		lost := location.LostRange{First: block.Height(seed%3*10 + 1), Last: block.Height(seed%3*10 + 10)}
+		if !slices.Equal(result.NewLostRanges, []location.LostRange{lost}) {
+			t.Fatalf("seed %d: the lost ranges are %v, expected %v", seed, result.NewLostRanges, lost)
+		}
+		_, _, err = restoreConfig(t, objects, Options{IsReadOnly: true})
+		if err == nil {
+			restoredCount++
+		} else if result.CheckRestorable(t.Context()) == nil || !strings.Contains(err.Error(), lost.Error()) {
+			t.Fatalf("seed %d: the restore fails with %v, expected success or %q", seed, err, lost)
+		}
+
+		data, err := complete.ReadObject(t.Context(), lostName)
+		requireNoError(t, errors.Join(err, objects.WriteObject(t.Context(), lostName, data)))
+		result = repairLocation(t, objects)
+		snapshot, err := result.ReadSnapshot(t.Context(), result.Snapshot)
+		requireNoError(t, err)
+		config, warnings, err := restoreConfig(t, objects, Options{IsReadOnly: true})
+		if len(result.LostRanges) > 0 || location.IsIncomplete(snapshot) || err != nil || len(warnings) > 0 || config.GetHistory().GetSnapshot() == nil {
+			t.Fatalf("seed %d: with the chunk, the location lacks %v and has the snapshot %v, and its restore warns %q with the error %v", seed, result.LostRanges, snapshot, warnings, err)
+		}
+	}
+	if restoredCount == 0 {
+		t.Error("no location could be restored without its chunk")
+	}
+}
+
+// A table that another release has written has other entries, so its replacement has another name.
+func TestRepairReplacesAnIndexTableOfAnotherEncoding(t *testing.T) {
+	t.Parallel()
+	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 100)
 	head, err := location.OpenOrEmpty(t.Context(), objects)
 	requireNoError(t, err)
 	writer, err := location.CreateWriter(t.Context(), head, chain.GetOrigin())
 	requireNoError(t, err)
-	scheduler := simulator.NewScheduler(1)
-	disk, shards := scheduler.NewDisk(), []*wire.ShardSnapshot{{}, {}, {}}
-	for index := range isOld {
-		text, omittedCount := strings.Repeat("r", 1+20*index), 0
-		if isOld[index] {
-			omittedCount = math.MaxInt
-		}
-		ordered := chain.AppendBlock(0, func(builder *state.Builder) {
-			// Only blocks before format 5 have copies.
-			builder.AbandonEmptyBlock()
-			builder.Configure(state.Settings{Format: block.Format4})
-			builder.OpenBlock(0)
-			builder.Execute(&block.Operation{Kind: block.KindCreateAccount, ID: reference.DeriveUniqueID(text), Reference: text, Details: new(block.Details)})
-		})
-		process := scheduler.NewProcess()
-		opened, err := store.Open(store.Options{
-			FS: disk.Mount(process), Directory: "/shard", Loop: process.NewLoop("store"), Location: head.NewReader(), ChainID: chain.ChainID,
-			ShardCount: ledgertest.ShardCount, LoadGenesis: func() (*state.State, error) { return ledgertest.NewGenesisState(0), nil },
-			// Each commit is flushed, so the next Open does not index it again.
-			Tuning: store.Tuning{MemtableEntries: 1}, OmittedCopyEntryCount: omittedCount,
-		})
-		requireNoError(t, err)
-		opened.SaveBody(ordered.Header.BodyHash, ordered.EncodedBody, func() { requireNoError(t, opened.Commit(&ordered.Entry, nil)) })
-		scheduler.RunFor(time.Second)
-		opened.ExportSnapshot(new(wire.ShardSnapshot), func(exported *wire.ShardSnapshot, err error) {
-			requireNoError(t, err)
-			shards[0] = exported
-		})
-		scheduler.RunFor(time.Second)
-		process.Kill()
-	}
-	requireNoError(t, writer.AppendBlocks(t.Context(), chain.Extend(0).Raw))
-	requireNoError(t, writer.WriteChainState(t.Context()))
-	writer.Next.Snapshot, err = head.WriteSnapshot(t.Context(), &wire.HistorySnapshot{Height: uint64(len(isOld)), ChainState: writer.Next.ChainState, Shards: shards})
-	requireNoError(t, err)
-	requireNoError(t, writer.Commit(t.Context()))
+	requireNoError(t, errors.Join(writer.AppendBlocks(t.Context(), chain.Raw), writer.WriteChainState(t.Context())))
+	shards := exportShards(t, chain, head, 100, nil, store.Tuning{ChunkBytes: 1})
+	writer.Next.Snapshot, err = head.WriteSnapshot(t.Context(), &wire.HistorySnapshot{Height: 100, ChainState: writer.Next.ChainState, Shards: shards})
+	requireNoError(t, errors.Join(err, writer.Commit(t.Context())))
 	for _, name := range objects.ListNames("shards/0000/history-") {
 		objects.DeleteObject(name)
 	}
-	head, err = location.Open(t.Context(), objects)
-	requireNoError(t, err)
-	return RepairSnapshots(t.Context(), head, ignoreProgress)
-}
-
-func TestRepairWritesAnIndexTableAcrossTheUpgrade(t *testing.T) {
-	t.Parallel()
-	for oldBlockCount := range 4 {
-		if err := repairHistoryTables(t, oldBlockCount > 0, oldBlockCount > 1, oldBlockCount > 2); err != nil {
-			t.Errorf("with %d of 3 blocks of the previous release: %v", oldBlockCount, err)
-		}
+	if result := repairLocation(t, objects); result.Snapshot == writer.Next.Snapshot {
+		t.Errorf("the snapshot is still %s, expected one with other tables", result.Snapshot)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/replay"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/node"
@@ -24,19 +24,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
-
-const (
-	// maxPendingBlocks limits the blocks that are read and not yet committed, or whose store is behind with its index:
-	// about 400 MB if all are full.
-	maxPendingBlocks  = 512
-	flushPollInterval = 20 * time.Millisecond
-)
-
-// shardStore is a shard's store on its own loop, as in a node, so shards are rebuilt in parallel.
-type shardStore struct {
-	*store.Store
-	loop eventloop.Loop
-}
 
 func (r *restorer) newStoreOptions(shard block.ShardID) store.Options {
 	options := store.Options{
@@ -55,12 +42,11 @@ func (r *restorer) replayBlocks(ctx context.Context, history *survivors.History,
 	defer cancel()
 	process := eventloop.NewProcess(ctx)
 	ctx = process.Context()
-	stores := make([]shardStore, len(r.state.Shards))
+	stores := make([]replay.Store, len(r.state.Shards))
 	err := r.runForShards(ctx, func(shard block.ShardID) (err error) {
 		options := r.newStoreOptions(shard)
 		options.Loop, options.LoadGenesis = process.NewLoop("store"), func() (*state.State, error) { return loadGenesis(shard) }
-		stores[shard].loop = options.Loop
-		stores[shard].Store, err = store.Open(options)
+		stores[shard], err = replay.OpenStore(options)
 		return err
 	})
 	if err != nil {
@@ -84,12 +70,12 @@ func (r *restorer) replayBlocks(ctx context.Context, history *survivors.History,
 	if err := r.keepNewestLimitRules(stores); err != nil {
 		return err
 	}
-	return r.runForShards(ctx, func(shard block.ShardID) error { return stores[shard].verifyAndClose(ctx, r.state.Shards[shard].Root) })
+	return r.runForShards(ctx, func(shard block.ShardID) error { return verifyAndClose(ctx, stores[shard], r.state.Shards[shard].Root) })
 }
 
 // keepNewestLimitRules gives the configuration any later rules that a shard has. It may lack them if a block has survived
 // without the configuration of its time.
-func (r *restorer) keepNewestLimitRules(stores []shardStore) error {
+func (r *restorer) keepNewestLimitRules(stores []replay.Store) error {
 	for _, restored := range stores {
 		rules, err := restored.GetLimitRulesAt(restored.Tip().Header.Number)
 		if err != nil {
@@ -113,9 +99,9 @@ type pendingBlock struct {
 }
 
 // commitBlocks decodes blocks in parallel, and commits them in order.
-func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History, stores []shardStore, records io.Writer) error {
+func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History, stores []replay.Store, records io.Writer) error {
 	group, ctx := errgroup.WithContext(ctx)
-	queue, pending := make(chan *pendingBlock, maxPendingBlocks), semaphore.NewWeighted(maxPendingBlocks)
+	queue, pending := make(chan *pendingBlock, replay.MaxPendingBlocks), semaphore.NewWeighted(replay.MaxPendingBlocks)
 	group.Go(func() error {
 		defer close(queue)
 		for raw, err := range history.ReadBlocks(ctx, r.Height) {
@@ -129,7 +115,7 @@ func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History,
 			}()
 			queue <- next
 		}
-		return pending.Acquire(ctx, maxPendingBlocks)
+		return pending.Acquire(ctx, replay.MaxPendingBlocks)
 	})
 	group.Go(func() error {
 		for next := range queue {
@@ -142,7 +128,7 @@ func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History,
 				return fmt.Errorf("block at height %d: %w", height, next.err)
 			}
 			r.noteCallers(&next.DecodedBlock)
-			stores[next.Entry.Header.Shard].commitBlock(next, func() { pending.Release(1) })
+			stores[next.Entry.Header.Shard].CommitBlock(&next.DecodedBlock, next.encodedBody, func() { pending.Release(1) })
 			r.Progress("Re-executed", height, r.Height)
 		}
 		return nil
@@ -150,45 +136,10 @@ func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History,
 	return group.Wait()
 }
 
-func (s shardStore) commitBlock(next *pendingBlock, done func()) {
-	s.loop.Post(func() {
-		// A shard's snapshot may be later than the orderers' state.
-		if next.Entry.Header.Number <= s.Tip().Header.Number {
-			done()
-			return
-		}
-		s.SaveBody(next.Entry.Header.BodyHash, next.encodedBody, func() {
-			if err := s.Commit(&next.Entry, next.Body); err != nil {
-				s.loop.Fail(err)
-			}
-			s.waitForFlush(done)
-		})
-	})
-}
-
-// waitForFlush calls done on the loop once the store's memory allows further blocks.
-func (s shardStore) waitForFlush(done func()) {
-	if s.IsFlushBehind() {
-		s.loop.AfterFunc(flushPollInterval, func() { s.waitForFlush(done) })
-	} else {
-		done()
-	}
-}
-
-func (s shardStore) verifyAndClose(ctx context.Context, expectedRoot block.Hash) error {
+func verifyAndClose(ctx context.Context, s replay.Store, expectedRoot block.Hash) error {
 	state, _ := s.CloneState()
 	if root := state.ComputeRoot(); root != expectedRoot {
 		return fmt.Errorf("shard %d has state root %s, expected %s", state.Shard(), root, expectedRoot)
 	}
-	return s.close(ctx)
-}
-
-func (s shardStore) close(ctx context.Context) error {
-	closed := make(chan struct{})
-	s.loop.Post(func() { s.Close(func() { close(closed) }) })
-	select {
-	case <-closed:
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
+	return s.Close(ctx)
 }

@@ -1,4 +1,4 @@
-// Package restore creates a new cluster that continues the chain of a backup and of surviving data directories. The same re-execution repairs a backup's snapshots.
+// Package restore creates a new cluster that continues the chain of a backup and of surviving data directories.
 package restore
 
 import (

@@ -37,12 +37,12 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // exportShards commits the chain's blocks up to height to new stores, and exports them.
-func exportShards(t *testing.T, chain *locationtest.Chain, head *location.Head, height block.Height, previous *wire.HistorySnapshot) (shards []*wire.ShardSnapshot) {
+func exportShards(t *testing.T, chain *locationtest.Chain, head *location.Head, height block.Height, previous *wire.HistorySnapshot, tuning store.Tuning) (shards []*wire.ShardSnapshot) {
 	loop := eventloop.NewProcess(t.Context()).NewLoop("store")
 	for shard := range block.ShardID(ledgertest.ShardCount) {
 		opened, err := store.Open(store.Options{
 			FS: vfs.NewMem(), Directory: "/shard", Loop: loop, Location: head.NewReader(), ChainID: chain.ChainID, Shard: shard, ShardCount: ledgertest.ShardCount,
-			LoadGenesis: func() (*state.State, error) { return ledgertest.NewGenesisState(shard), nil },
+			LoadGenesis: func() (*state.State, error) { return ledgertest.NewGenesisState(shard), nil }, Tuning: tuning,
 		})
 		requireNoError(t, err)
 		done := make(chan error)
@@ -80,7 +80,7 @@ func newLocation(t *testing.T, owner *block.Generation) *objectstoretest.Memory 
 		if height := writer.Next.Height; height%20 == 0 {
 			requireNoError(t, writer.WriteChainState(t.Context()))
 			snapshot = &wire.HistorySnapshot{
-				Height: uint64(height), ChainState: writer.Next.ChainState, Previous: snapshot.GetName(), Shards: exportShards(t, chain, head, height+3, snapshot),
+				Height: uint64(height), ChainState: writer.Next.ChainState, Previous: snapshot.GetName(), Shards: exportShards(t, chain, head, height+3, snapshot, store.Tuning{}),
 			}
 			snapshot.Name, err = head.WriteSnapshot(t.Context(), snapshot)
 			requireNoError(t, err)

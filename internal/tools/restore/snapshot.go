@@ -17,7 +17,8 @@ import (
 func (r *restorer) installNewestSnapshot(ctx context.Context) error {
 	for name := r.Head.Snapshot; name != ""; {
 		snapshot, err := r.Head.ReadSnapshot(ctx, name)
-		if err == nil && location.GetEndHeight(snapshot) <= uint64(r.Height) {
+		// An incomplete snapshot may lack the orderers' state.
+		if err == nil && snapshot.GetChainState() != "" && location.GetEndHeight(snapshot) <= uint64(r.Height) {
 			if err = r.installSnapshot(ctx, snapshot); err == nil {
 				r.snapshot = snapshot
 				return nil
@@ -57,7 +58,7 @@ func (r *restorer) continueHistory(verifiedNumber uint64) {
 		return
 	}
 	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = verifiedNumber, uint64(r.Height), r.snapshot
-	history.VerifiedChainHash = r.state.ChainHash.String()
+	history.VerifiedChainHash, history.LostRanges = r.state.ChainHash.String(), head.ListLostRanges()
 	if r.Height > head.Height { // The new cluster uploads the blocks that only data directories had.
 		history.VerifiedHeight, history.VerifiedChainHash = uint64(head.Height), head.ChainHash
 	}
@@ -66,18 +67,7 @@ func (r *restorer) continueHistory(verifiedNumber uint64) {
 }
 
 // readColdRecord returns the record at the snapshot's height, the first one that the orderers keep, and sets coldParentHash.
-func (r *restorer) readColdRecord(ctx context.Context) (*wire.ChainRecord, error) {
-	height := block.Height(r.snapshot.GetHeight())
-	records, err := r.reader.ListRecords(ctx, max(height-1, 1), height)
-	if err != nil {
-		return nil, err
-	}
-	if r.coldParentHash = r.state.ChainID; height > 1 {
-		parent, err := block.DecodeEntry(records[0].GetEntry())
-		if err != nil {
-			return nil, err
-		}
-		r.coldParentHash = parent.ChainHash
-	}
-	return records[len(records)-1], nil
+func (r *restorer) readColdRecord(ctx context.Context) (record *wire.ChainRecord, err error) {
+	record, r.coldParentHash, err = r.Head.ReadRecord(ctx, block.Height(r.snapshot.GetHeight()))
+	return record, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -58,10 +57,13 @@ type succession struct {
 func (s *succession) checkWritable(ctx context.Context, isGenerationExplicit bool, warn func(string)) error {
 	objects := s.head.Objects()
 	err := location.CheckConditionalWrites(ctx, objects)
+	if err == nil && isGenerationExplicit && !s.isSealed {
+		err = location.CheckFreeSpace(ctx, objects)
+	}
 	switch {
 	case errors.Is(err, location.ErrUnconditionalWrites):
 		return fmt.Errorf("%w, and restore from a copy of the objects there, or pass --read-only", err)
-	case objectstore.IsWriteProtected(err) && isGenerationExplicit && !s.isSealed:
+	case (objectstore.IsWriteProtected(err) || objectstore.IsFull(err)) && isGenerationExplicit && !s.isSealed:
 		warn(fmt.Sprintf("The location does not record generation %d, so it cannot refuse another restore or stop the old cluster: %v", s.generation, err))
 		return nil
 	case objectstore.IsWriteProtected(err):
@@ -92,8 +94,9 @@ func (s *succession) explainWriteError(err error) error {
 	switch {
 	case errors.Is(err, location.ErrConflict):
 		return s.newLiveError()
-	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
-		return fmt.Errorf("%w; a restore writes a few small objects there, which record its generation: free some space, or restore from a copy", err)
+	case objectstore.IsFull(err):
+		return fmt.Errorf("%w; a restore writes a few small objects there, which record its generation: free some space, "+
+			"or pass --replaces-generation, and --generation with a number that no restore of this ledger has had", err)
 	default:
 		return err
 	}

@@ -15,7 +15,7 @@ type ObjectInfo struct {
 // It reads their descriptors.
 func ListSpanObjects(ctx context.Context, objects Objects, spans []Span, firstHeight, lastHeight uint64) (listed []ObjectInfo, _ error) {
 	for _, span := range spans {
-		if span.LastHeight < firstHeight {
+		if span.LastHeight < firstHeight || !span.HasTable() {
 			continue
 		}
 		descriptor, err := readUncachedDescriptor(ctx, objects, &span)

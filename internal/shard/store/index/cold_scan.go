@@ -106,6 +106,9 @@ func (c *coldClient) expandStep(step *scanStep, query *rangeQuery) (steps []scan
 		}
 		return []scanStep{{entries: entries}}, err
 	}
+	if err := step.span.checkKeys(query.keys); err != nil {
+		return nil, err
+	}
 	descriptor, err := c.getDescriptor(step.span)
 	if err != nil {
 		return nil, err

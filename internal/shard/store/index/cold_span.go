@@ -39,6 +39,9 @@ type Span struct {
 	// KeyRanges bound the entries of all descendants. EntryCount is the size of the span's own table.
 	KeyRanges  KeyRanges
 	EntryCount int
+	// IsLost marks a lost span, which lacks the entries of the keys below LostKeyLimit. See lost_span.go.
+	IsLost       bool   `json:",omitempty"`
+	LostKeyLimit uint64 `json:",omitempty"`
 }
 
 type spanDescriptor struct {
@@ -90,6 +93,9 @@ var decodedDescriptors, _ = lru.New[string, weak.Pointer[spanDescriptor]](4096) 
 
 // readDescriptor returns a descriptor that the caller must not modify.
 func (c *coldClient) readDescriptor(span *Span) (*spanDescriptor, error) {
+	if !span.HasTable() {
+		return nil, span.newLostError()
+	}
 	data, err := c.readExtent(span.Name, span.Extent)
 	if err != nil {
 		return nil, err
@@ -157,19 +163,35 @@ func GetLastNumber(spans []Span) uint64 {
 // export.LastNumber. It requires WithContext, and blocks.
 func (t *Tree) ExportEntries(export Export) ([]Span, error) {
 	span := Span{FirstNumber: GetLastNumber(export.Previous) + 1, LastNumber: export.LastNumber, LastHeight: export.LastHeight}
+	err := t.writeLeaf(&span, export.Attachments, export.Pace, func(cold *Cold) bool { return cold.Number < span.FirstNumber }, func(entry *Entry) bool {
+		if export.LocalKeys != nil && export.LocalKeys.contains(entry.Key) {
+			return false
+		}
+		export.Convert(entry)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return t.client.appendSpan(export.Previous, span, export.Pace)
+}
+
+// writeLeaf uploads those local entries of span's blocks that keep accepts, and completes span. isLocal reports whether a tree
+// with that cold part still has all of them.
+func (t *Tree) writeLeaf(span *Span, attachments []string, pace Pace, isLocal func(*Cold) bool, keep func(*Entry) bool) error {
 	t.mutex.RLock()
-	tables, coldNumber := t.tables, t.cold.Number
+	tables, cold := t.tables, t.cold
 	recent := make([]Entry, t.frozen.count+t.active.count)
 	t.frozen.copyEntries(recent[:t.frozen.count])
 	t.active.copyEntries(recent[t.frozen.count:])
 	t.mutex.RUnlock()
-	if span.FirstNumber <= coldNumber {
-		return nil, NewUnavailableError("the export starts at block %d, but the blocks up to %d are cold", span.FirstNumber, coldNumber)
+	if !isLocal(cold) {
+		return NewUnavailableError("the export starts at block %d, but the blocks up to %d are cold", span.FirstNumber, cold.Number)
 	}
 	var sources []pageSource
 	for _, parts := range groupParts(tables) {
 		if parts[0].LastNumber >= span.FirstNumber {
-			sources = append(sources, newTableSource(parts, export.Pace))
+			sources = append(sources, newTableSource(parts, pace))
 		}
 	}
 	sorted := make([]Entry, len(recent))
@@ -178,23 +200,23 @@ func (t *Tree) ExportEntries(export Export) ([]Span, error) {
 	for index, source := range sources {
 		sources[index] = source.filterEntries(func(entry *Entry) bool { return span.FirstNumber <= entry.Number && entry.Number <= span.LastNumber })
 	}
-	err := disk.GuardReads(tables, func() error {
+	return disk.GuardReads(tables, func() error {
 		merged, err := newMerger(sources)
 		if err != nil {
 			return err
 		}
-		return t.client.writeSpan(&span, spanDescriptor{Attachments: export.Attachments}, pageSource(merged.readPage).filterEntries(func(entry *Entry) bool {
-			if export.LocalKeys != nil && export.LocalKeys.contains(entry.Key) {
-				return false
-			}
+		return t.client.writeSpan(span, spanDescriptor{Attachments: attachments}, pageSource(merged.readPage).filterEntries(func(entry *Entry) bool {
 			entry.LocalValue = 0
-			export.Convert(entry)
-			return true
+			return keep(entry)
 		}))
 	})
-	spans := append(slices.Clone(export.Previous), span)
+}
+
+// appendSpan returns previous with span at the end, and writes the parents that are then due.
+func (c *coldClient) appendSpan(previous []Span, span Span, pace Pace) (_ []Span, err error) {
+	spans := append(slices.Clone(previous), span)
 	for first := len(spans) - spanFanOut; err == nil && first >= 0 && needsParent(spans[first:]); first = len(spans) - spanFanOut {
-		span, err = t.client.writeParent(spans[first:], export.Pace)
+		span, err = c.writeParent(spans[first:], pace)
 		spans = append(spans[:first], span)
 	}
 	return spans, err
@@ -203,7 +225,7 @@ func (t *Tree) ExportEntries(export Export) ([]Span, error) {
 func needsParent(spans []Span) bool {
 	entryCount := 0
 	for _, span := range spans {
-		if entryCount += span.EntryCount; span.Level != spans[0].Level {
+		if entryCount += span.EntryCount; span.Level != spans[0].Level || span.IsLost {
 			return false
 		}
 	}
@@ -287,10 +309,10 @@ func VerifySpans(ctx context.Context, objects Objects, spans, verified []Span, v
 			if span.FirstNumber != nextNumber {
 				return fmt.Errorf("span %s starts at block %d, expected %d", span.Name, span.FirstNumber, nextNumber)
 			}
-			if !slices.Contains(verified, span) {
-				children, err := client.verifySpan(&span, visit)
+			if span.HasTable() && !slices.Contains(verified, span) {
+				descriptor, err := client.verifySpan(&span, visit)
 				if err == nil {
-					err = verifyList(children)
+					err = verifyList(descriptor.Children)
 				}
 				if err != nil {
 					return err
@@ -303,7 +325,7 @@ func VerifySpans(ctx context.Context, objects Objects, spans, verified []Span, v
 	return verifyList(spans)
 }
 
-func (c *coldClient) verifySpan(span *Span, visit func(Entry)) (children []Span, _ error) {
+func (c *coldClient) verifySpan(span *Span, visit func(Entry)) (*spanDescriptor, error) {
 	descriptor, err := readUncachedDescriptor(c.ctx, c.options.Objects, span)
 	if err != nil {
 		return nil, err
@@ -319,7 +341,7 @@ func (c *coldClient) verifySpan(span *Span, visit func(Entry)) (children []Span,
 	if err == nil && (entryCount != span.EntryCount || span.Level > 0 && GetLastNumber(descriptor.Children) != span.LastNumber) {
 		err = fmt.Errorf("span %s has %d entries and %d children, which do not match %+v", span.Name, entryCount, len(descriptor.Children), span)
 	}
-	return descriptor.Children, err
+	return descriptor, err
 }
 
 // DownloadTables creates the files that a tree with cold needs if it has no later block: those of the keys from
@@ -339,8 +361,11 @@ func DownloadTables(ctx context.Context, options Options, cold Cold) ([]TableInf
 func (t *Tree) downloadSpans(spans []Span) error {
 	query := rangeQuery{keys: KeyRange{First: t.cold.KeyLimit, Last: math.MaxUint64}, last: math.MaxUint64}
 	for _, span := range spans {
-		if !query.overlaps(&span) {
+		if !query.overlaps(&span) || t.cold.KeyLimit == math.MaxUint64 {
 			continue
+		}
+		if err := span.checkKeys(query.keys); err != nil {
+			return err
 		}
 		descriptor, err := t.client.readDescriptor(&span)
 		if err == nil && span.Level > 0 {

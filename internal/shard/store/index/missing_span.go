@@ -16,4 +16,4 @@ func NewMissingSpan(lastNumber, lastHeight uint64, tables []TableInfo, spans []S
 }
 
 // IsMissing reports whether s is a result of NewMissingSpan. It needs no field of its own, which an earlier release would drop from a manifest.
-func (s *Span) IsMissing() bool { return s.Name == "" }
+func (s *Span) IsMissing() bool { return s.Name == "" && !s.IsLost }

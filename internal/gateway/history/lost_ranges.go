@@ -1,0 +1,57 @@
+package history
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/parallel"
+)
+
+// maxColdBodyReads limits the concurrent reads of the location for one call.
+const maxColdBodyReads = 32
+
+// limitToSurviving returns the last height up to last that no lost block separates from first. It fails with data_loss, which no
+// client retries, if first itself is lost. The nodes still have what the location has lost above the archived height.
+func (s *Service) limitToSurviving(first, last block.Height) (block.Height, error) {
+	config := s.ledger.Chain.View().Config
+	for _, lost := range config.GetHistory().GetLostRanges() {
+		lostRange := location.LostRange{First: block.Height(lost.GetFirstHeight()), Last: block.Height(min(lost.GetLastHeight(), config.GetArchivedHeight()))}
+		switch {
+		case lostRange.Last < max(first, lostRange.First):
+		case lostRange.First <= first:
+			return 0, connect.Errorf(connect.CodeDataLoss, "%v: start at height %d", lostRange, lostRange.Last+1)
+		default:
+			return min(last, lostRange.First-1), nil
+		}
+	}
+	return last, nil
+}
+
+// mayLackIndex reports whether the replicas may be unable to find the block at height, although the location has it. A repair
+// loses the index of the blocks around a lost range if their tables are damaged too.
+func (s *Service) mayLackIndex(height block.Height) bool {
+	config := s.ledger.Chain.View().Config
+	return len(config.GetHistory().GetLostRanges()) > 0 && height <= chain.GetColdHeight(config)
+}
+
+// readColdBodies sets the first elements of bodies to those of records, from the location.
+func (s *Service) readColdBodies(ctx context.Context, records []client.ChainRecord, bodies [][]byte) error {
+	return parallel.ForEach(len(records), maxColdBodyReads, func(index int) error {
+		expected := &records[index].Entry
+		entry, body, err := s.ledger.ReadColdBlock(ctx, expected.Height)
+		if err == nil && entry.Header.BodyHash != expected.Header.BodyHash {
+			err = fmt.Errorf("the body has hash %s, expected %s", entry.Header.BodyHash, expected.Header.BodyHash)
+		}
+		if err != nil {
+			return connect.Errorf(connect.CodeUnavailable, "the history location is unavailable: read height %d: %v", expected.Height, err)
+		}
+		bodies[index] = body
+		return nil
+	})
+}
