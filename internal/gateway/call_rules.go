@@ -8,6 +8,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/platform/callserver"
 )
 
 // This file has the rules of every call, in the order in which they apply. The pipeline and the interceptor both use them.
@@ -78,7 +79,7 @@ func (p *policy) explainError(err error, caller *auth.Caller, hasRequest bool) e
 func (g *Gateway) recordFailure(p *policy, call *admission.Call, err error, announcedBytes int64, mayBeReplay bool) error {
 	code := connect.CodeOf(err)
 	switch {
-	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled), errors.Is(err, callserver.ErrCanceled):
 		code = connect.CodeCanceled
 	case errors.Is(err, context.DeadlineExceeded):
 		code = connect.CodeDeadlineExceeded
