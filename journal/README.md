@@ -73,6 +73,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Reading a shard's old history from the location](cold-history.md)
 - [One history mode: a body is deleted only if the nodes can read it back](one-history-mode.md)
 - [One repair: derived objects are replaced, and a loss is recorded](one-repair.md)
+- [The uploader removes old manifests](bounded-manifests.md)
 - [An audit whose memory does not grow with the history](audit-memory.md)
 
 ## Wallet rules and reads

@@ -339,7 +339,8 @@ func (r *Repair) Commit(ctx context.Context, replacement *wire.HistorySnapshot) 
 	}
 	for range maxCommitAttempts {
 		previous := r.stored
-		newest, err := previous.Refresh(ctx)
+		// A repair can outlast the manifests after previous, and Refresh would then take that for the newest.
+		newest, err := Open(ctx, r.objects)
 		if err != nil {
 			return nil, err
 		}

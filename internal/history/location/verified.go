@@ -43,12 +43,13 @@ func (m *Manifest) IsRepairPending(history *wire.HistoryConfig) bool {
 }
 
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one,
-// limited to the verified height, if that lists the verified snapshot.
+// limited to the verified height, if that lists the verified snapshot or has outlived the manifest.
 func openVerified(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig) (*Head, error) {
 	number, height := history.GetVerifiedManifest(), block.Height(history.GetVerifiedHeight())
 	head, err := OpenManifest(ctx, objects, number)
 	if errors.Is(err, ErrDamaged) {
-		if newest, newestErr := Open(ctx, objects); newestErr == nil && newest.Number > number && newest.Height >= height && newest.listsSnapshot(history.GetSnapshot()) {
+		newest, newestErr := Open(ctx, objects)
+		if newestErr == nil && newest.Number > number && newest.Height >= height && (newest.listsSnapshot(history.GetSnapshot()) || newest.hasOutlived(history)) {
 			err = newest.checkHistory(ctx, history)
 			head, newest.Number, newest.Height = newest, number, height
 		}
@@ -59,6 +60,11 @@ func openVerified(ctx context.Context, objects objectstore.Store, history *wire.
 		return nil, err
 	}
 	return head, nil
+}
+
+// hasOutlived reports whether the uploader may have removed the verified manifest of history, which a read-only copy never changes.
+func (h *Head) hasOutlived(history *wire.HistoryConfig) bool {
+	return history.GetVerifiedChainHash() != "" && h.Number > history.GetVerifiedManifest()+KeptManifestCount
 }
 
 func (h *Head) listsSnapshot(snapshot *wire.HistorySnapshot) bool {

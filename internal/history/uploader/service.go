@@ -8,6 +8,7 @@
 //	round     collects a snapshot of every shard from the replicas, which an exporter on each node serves
 //	verifier  reads all of that back on another host, and records it on the chain
 //	expiry    raises the cold height, below a verified snapshot and behind the retention
+//	removal   deletes the manifests that are far below the verified one
 //
 // No role is elected. The conditional write of a manifest and the compare-and-swap of the configuration make it safe
 // for several nodes to act at once, and a delay by rank makes that rare. Only CheckProposal is on a payment's path.
@@ -126,6 +127,7 @@ type session struct {
 	upload   upload
 	verifier verifier
 	expiry   expiry
+	removal  manifestRemoval
 
 	references referenceUpload
 	backlog    backlogRecorder
@@ -198,6 +200,7 @@ func (s *Service) handleTick() bool {
 		current.upload.tick()
 		current.verifier.tick()
 		current.expiry.tick()
+		current.removal.tick()
 		current.references.tick()
 		current.backlog.tick()
 	}
@@ -251,6 +254,7 @@ func (s *Service) startSession(target string) {
 	next.monitor = monitor{session: next, caughtUpTime: s.Chain.LedgerTime()}
 	next.upload, next.verifier, next.expiry = upload{session: next}, verifier{session: next}, expiry{session: next}
 	next.watch, next.references, next.backlog = successorWatch{session: next}, referenceUpload{session: next}, backlogRecorder{session: next}
+	next.removal = manifestRemoval{session: next}
 	next.lag = lagReporter{session: next, startTime: s.Chain.LedgerTime()}
 	s.session = next
 }

@@ -36,6 +36,10 @@ func (s boundedStore) CreateObject(ctx context.Context, name string, data []byte
 	return s.runWrite(ctx, s.Store.CreateObject, name, data)
 }
 
+func (s boundedStore) RemoveObject(ctx context.Context, name string) error {
+	return s.runWrite(ctx, func(ctx context.Context, name string, _ []byte) error { return s.Store.RemoveObject(ctx, name) }, name, nil)
+}
+
 func (s boundedStore) runWrite(ctx context.Context, write func(context.Context, string, []byte) error, name string, data []byte) error {
 	data = slices.Clone(data) // The caller may reuse its buffer after a timeout.
 	_, err := runRequest(ctx, "write to "+s.String(), s.openWrites, writeTimeout, func() (struct{}, error) { return struct{}{}, write(ctx, name, data) })

@@ -123,6 +123,10 @@ func (b *bucketStore) WriteObject(ctx context.Context, name string, data []byte)
 	return b.putObject(ctx, name, data, minio.PutObjectOptions{})
 }
 
+func (b *bucketStore) RemoveObject(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}
+
 func (b *bucketStore) CreateObject(ctx context.Context, name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")

@@ -46,6 +46,23 @@ func (d directoryStore) CreateObject(_ context.Context, name string, data []byte
 	})
 }
 
+// RemoveObject also removes the directories below the location that become empty.
+func (d directoryStore) RemoveObject(_ context.Context, name string) error {
+	if !fs.ValidPath(name) {
+		return fmt.Errorf("object name %q is not a relative path", name)
+	}
+	if err := os.Remove(filepath.Join(string(d), name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err := os.RemoveAll(filepath.Join(string(d), path.Dir(name), claimPrefix+path.Base(name)))
+	for directory := path.Dir(name); err == nil && directory != "."; directory = path.Dir(directory) {
+		if os.Remove(filepath.Join(string(d), directory)) != nil {
+			break // It has other objects.
+		}
+	}
+	return err
+}
+
 // createWithoutLink is CreateObject for a file system without hard links, such as exFAT. Renaming a directory fails
 // atomically if the target has content, so a hidden directory records the first writer's data for good. Every writer then
 // publishes that data, which also completes the work of one that has crashed.

@@ -41,6 +41,8 @@ type Store interface {
 	WriteObject(ctx context.Context, name string, data []byte) error
 	// CreateObject is WriteObject, but never replaces. After a retry, ErrExists may be about the call's own object.
 	CreateObject(ctx context.Context, name string, data []byte) error
+	// RemoveObject succeeds also if the object does not exist. It need not be durable, and the credentials may forbid it.
+	RemoveObject(ctx context.Context, name string) error
 	ReadObject(ctx context.Context, name string) ([]byte, error)
 	// ReadRange returns exactly size bytes from offset, or an error.
 	ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error)

@@ -99,3 +99,14 @@ func TestCreationWithoutHardLinksCompletesAnInterruptedOne(t *testing.T) {
 		t.Fatalf("the second creation returned %v, and the object is %q with error %v", err, data, readErr)
 	}
 }
+
+func TestDirectoryRemovesAnObjectWithItsEmptyDirectories(t *testing.T) {
+	objects := directoryStore(t.TempDir())
+	err := errors.Join(objects.createWithoutLink("group/old/name", nil), objects.WriteObject(t.Context(), "group/new/name", nil))
+	for range 2 {
+		err = errors.Join(err, objects.RemoveObject(t.Context(), "group/old/name"))
+	}
+	if names, listErr := objects.ListChildren(t.Context(), "group"); err != nil || listErr != nil || !slices.Equal(names.ListNames(), []string{"new"}) {
+		t.Fatalf("the children are %v with the errors %v and %v, expected only new", names, err, listErr)
+	}
+}

@@ -86,6 +86,15 @@ func (m *Memory) CreateObject(_ context.Context, name string, data []byte) error
 	return m.putObject(name, data, false)
 }
 
+// RemoveObject implements objectstore.Store. Its hook is BeforeWrite.
+func (m *Memory) RemoveObject(_ context.Context, name string) error {
+	err := m.runHook(BeforeWrite, name)
+	if err == nil {
+		m.DeleteObject(name)
+	}
+	return err
+}
+
 func (m *Memory) putObject(name string, data []byte, mayReplace bool) error {
 	if err := m.runHook(BeforeWrite, name); err != nil {
 		return err
