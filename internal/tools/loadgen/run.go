@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/client"
@@ -18,8 +19,9 @@ import (
 
 const (
 	// The proof figures come from at most maxBlockPages pages of blocks, spread evenly over the run.
-	maxBlockPages = 40
-	blockPageSize = 500
+	maxBlockPages        = 40
+	blockPageSize        = 500
+	maxConcurrentResends = 4
 )
 
 // run holds the state of one call of Run.
@@ -229,24 +231,29 @@ func (r *run) resolveTimeouts(ctx context.Context) error {
 	if count := len(r.recorder.unresolved); count > 0 {
 		fmt.Fprintf(r.Progress, "resending %d transfers that timed out\n", count)
 	}
-	var submissions []*client.Submission
+	// Each resend has its own timeout, so a backlog of any size ends.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentResends)
 	for payments := range slices.Chunk(r.recorder.unresolved, client.MaxBatchSize) {
-		transfers := make([]client.Transfer, len(payments))
-		for index := range payments {
-			payments[index].fillTransfer(&transfers[index])
-		}
-		submissions = append(submissions, r.ledger.Submit(ctx, transfers, client.SubmitOptions{}))
+		group.Go(func() error { return r.resendPayments(ctx, payments) })
 	}
-	for chunkIndex, submission := range submissions {
-		receipts, err := submission.Wait()
-		if err != nil {
-			return fmt.Errorf("the balances were not checked, since some transfers have no outcome: %w", err)
-		}
-		for index := range receipts {
-			if receipts[index].IsOrdered() {
-				transfer := &transferState{payment: r.recorder.unresolved[chunkIndex*client.MaxBatchSize+index]}
-				r.recorder.checkOutcome(transfer, &receipts[index], r.recorder.openingHeight)
-			}
+	return group.Wait()
+}
+
+func (r *run) resendPayments(ctx context.Context, payments []payment) error {
+	transfers := make([]client.Transfer, len(payments))
+	for index := range payments {
+		payments[index].fillTransfer(&transfers[index])
+	}
+	receipts, err := r.ledger.Submit(ctx, transfers, client.SubmitOptions{}).Wait()
+	if err != nil {
+		return fmt.Errorf("the balances were not checked, since some transfers have no outcome: %w", err)
+	}
+	r.recorder.mutex.Lock()
+	defer r.recorder.mutex.Unlock()
+	for index := range receipts {
+		if receipts[index].IsOrdered() {
+			r.recorder.checkOutcome(&transferState{payment: payments[index]}, &receipts[index], r.recorder.openingHeight)
 		}
 	}
 	return nil
