@@ -15,3 +15,48 @@ regions carry a million payments and 960,000 credits a second, beside two millio
 | Generators | 4 of 8 cores | Three million elements a second, each with its check |
 
 That is 524 cores. The regions are 30, 60 and 70 ms apart.
+
+Each generator ran two processes of `pollard bench` with Zipf payees (0.99) over all accounts, 96% across shards, two reads for each payment, and `--retry-refusals`. One sent a tenth of the load in single JSON calls. The other began 20 s later, at its full rate,
+with gRPC calls of up to 50 that went whole to one near node. Every receipt and read was checked, and the closing balances of about 7 million accounts. TLS and fsync were on, with three replicas and no history location. A proof had 239,410 iterations, which is
+0.2 s on an idle core of another machine. Here it took 0.39 to 0.42 s. The machines were virtual, on shared hosts that withheld 10 to 20% of the nodes' time, and 45% of single ones. Their tunnels took another 15%.
+
+## The first runs, on c222e383
+
+| Run | Final a second | Final p50; p99, ms | Balance read p50; p99, ms | Refusals | Cores of a node |
+| --- | --- | --- | --- | --- | --- |
+| A million for 45 s: single calls | All | 893; 1,869 | 150; 1,682 | 430 | 4.1 |
+| The same run: calls of 40 | All | 1,498; 3,662 | 382; 2,945 | 49,432, all in one region | |
+| 450,000 in calls of 33 for 135 s, with faults | All | 999; 2,990 | 143; 892 | 0 | 2.1 |
+| A million again, on slower disks | **Under 30,000 after 16 s** | Minutes | Minutes | 5.8 million | 5.4 |
+
+No answer was wrong. In the second run, the loss of a node did not show in a p99 that varied from 1.0 to 1.7 s. Two ordering leaders that were killed 0.6 s apart raised it to 2.0 s, and the loss of the ordering leader's region to **3.8 s**, with no finality for 1.3 s.
+
+The last run collapsed before its first fault, and did not recover until the load ended. A region was cut off during it, and later nine nodes and two orderers lost power within 3 s. They answered `/readyz` 0.3 to 2.8 s after their restart, and the supply was whole. Ten
+of the 20 generator processes whose results we have could not check their closing balances, since they resent all their timed-out transfers at once and ran out of time again. The other ten found no difference.
+
+| Phase of a block in the first run, ms | p50 | p99 | Floor |
+| --- | --- | --- | --- |
+| The block is open | 235 | 313 | 250 |
+| Waiting for a prover, and sending to it | 96 | 730 | About 5 |
+| The proof | 413 | 634 | 200 |
+| Ordering | 131 | 637 | 30 to 90 |
+| A majority has the body, beside the proof | 85 | 332 | 30 to 60 |
+
+| A node's CPU in the first run | Share |
+| --- | --- |
+| Balance reads that scan the unconsumed inbox, or decode bodies for it | 20% |
+| Allocation and garbage collection | 15% |
+| The HTTP server | 10% |
+| System calls | 9% |
+| Committing blocks | 5% |
+| Executing them | 4% |
+| The router's scan of open calls | 4% |
+
+**The answer so far.** Ordering, the provers and the links carry the million: the orderers used a core each and sent under 50 MB/s, and even in the collapse a block took about a second. The nodes do not have the reserve. A payment with its two reads cost
+them 100 µs, against 42 on one machine.
+
+### Wrong guesses
+
+- We expected the ordering leader or the links to be the first limit. It was the balance read. With 8 shards and 3 nodes a query has 6 accounts or more, and its scan of the inbox is shared. With 64 shards it has one or two, and each scans 7,500 credits for each block in the inbox.
+- We took a call's latency for a block's. A call of 40 ends with the slowest of its 30 shards, so its median is a block's 98th percentile.
+- We thought that shedding at the gateway bounds a node's work. Most of that work comes from its peers.
