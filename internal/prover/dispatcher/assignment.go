@@ -69,13 +69,13 @@ func canProve(prover *remoteProver, blocks run) bool {
 		(job == nil || job.findAttempt(prover) == nil && !slices.Contains(job.refusers, prover))
 }
 
-// shouldUse admits an unhealthy prover only for a run that no healthy one can take, and only a faster one for a move.
+// shouldUse admits an unhealthy prover only for a run that no healthy one can take, and for a move only a faster one that is no farther.
 func (d *Dispatcher) shouldUse(prover *remoteProver, blocks run) bool {
 	if !canProve(prover, blocks) || !prover.link.hasRoom() {
 		return false
 	}
 	if job := blocks[0].job; job != nil && job.shouldMove() {
-		return d.isHealthy(prover) && d.isFaster(prover, job.attempts[0])
+		return d.isHealthy(prover) && d.getDetour(prover) <= d.getDetour(job.attempts[0].prover) && d.isFaster(prover, job.attempts[0])
 	}
 	if d.isHealthy(prover) {
 		return true
@@ -86,9 +86,11 @@ func (d *Dispatcher) shouldUse(prover *remoteProver, blocks run) bool {
 	return !slices.ContainsFunc(d.provers, func(other *remoteProver) bool { return d.isHealthy(other) && canProve(other, blocks) })
 }
 
+// computeDemand tells a distant prover only of the runs that have already waited for as long as its detour.
 func (d *Dispatcher) computeDemand(prover *remoteProver, runs []run) (demand []time.Time) {
+	now, detour := d.options.Loop.Now(), d.getDetour(prover)
 	for _, blocks := range runs {
-		if len(demand) < maxDemandRuns && d.shouldUse(prover, blocks) {
+		if len(demand) < maxDemandRuns && (detour == 0 || now.Sub(blocks[0].sealTime) >= detour) && d.shouldUse(prover, blocks) {
 			demand = append(demand, blocks[0].openTime)
 		}
 	}

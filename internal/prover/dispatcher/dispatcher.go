@@ -68,6 +68,8 @@ type Dispatcher struct {
 	configTime time.Duration
 	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
 	poolSlowdown float64
+	// nearestDistance is the result of findNearestDistance at the last tick.
+	nearestDistance time.Duration
 	// poolJitter is the median link's jitter. One prover that pauses therefore lengthens no timeout.
 	poolJitter time.Duration
 	// tickLateness is the time between ticks beyond two intervals. The last tick came at tickTime of readClock.
@@ -113,6 +115,7 @@ func New(options Options) *Dispatcher {
 		d.tickTime = d.readClock()
 		d.updateCount = 0
 		d.assessProvers()
+		d.nearestDistance = d.findNearestDistance()
 		d.endAdoptions()
 		d.assessJobs()
 		d.updateDemands()

@@ -28,16 +28,6 @@ func (l *link) recordRoundTrip(elapsed time.Duration) {
 // getDistance returns the round trip, which is 0 within one region.
 func (l *link) getDistance() time.Duration { return l.roundTrip.Get().Truncate(distanceStep) }
 
-// estimateDelay returns what the link adds to a proof, which is 0 within one region. The offer takes a round trip. The job
-// takes at least another, and several if its witness exceeds TCP's window.
-func (l *link) estimateDelay() time.Duration {
-	distance := l.getDistance()
-	if distance == 0 {
-		return 0
-	}
-	return distance + max(distance, l.deliveryTime)
-}
-
 // getJitter returns how much longer than usual a message may take.
 func (l *link) getJitter() time.Duration {
 	return min(l.delay.GetTimeout(0)-l.delay.GetMean(), prover.MaxLinkDelay)

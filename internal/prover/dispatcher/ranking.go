@@ -24,7 +24,7 @@ func (d *Dispatcher) rankProvers() []*remoteProver {
 			return math.Inf(1)
 		}
 		speed := float64(cmp.Or(prover.iterationsPerSecond, unknownSpeed))
-		return float64(d.config.GetProofIterations())/speed + prover.link.estimateDelay().Seconds()
+		return float64(d.config.GetProofIterations())/speed + d.estimateLinkDelay(prover).Seconds()
 	}
 	slices.SortStableFunc(ranked, func(a, b *remoteProver) int { return cmp.Compare(estimateSeconds(a), estimateSeconds(b)) })
 	return ranked
@@ -37,7 +37,8 @@ func (d *Dispatcher) probeIdleProver(job *job, chosen *remoteProver) {
 	for _, prover := range d.provers {
 		isPassedOver := d.isSlow(prover) || d.ticks >= d.nextProbeTick &&
 			d.computeSlowdown(prover.iterationsPerSecond) > probeRatio*d.computeSlowdown(chosen.iterationsPerSecond)
-		needsProbe := isPassedOver && prover.freeWorkerCount == prover.workerCount || prover.jobLoss != nil && prover.freeWorkerCount > 0
+		// The nodes of a distant prover's own region measure it.
+		needsProbe := isPassedOver && d.getDetour(prover) == 0 && prover.freeWorkerCount == prover.workerCount || prover.jobLoss != nil && prover.freeWorkerCount > 0
 		if needsProbe && d.ticks >= prover.nextProbeTick && canProve(prover, job.blocks) &&
 			(probed == nil || prover.nextProbeTick < probed.nextProbeTick) {
 			probed = prover
