@@ -170,3 +170,13 @@ func TestReplicaThatAvoidsLeadingOutwaitsTheBackoffOfOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestShardReturnsToADistantRegion(t *testing.T) {
+	own := &peers.Member{Latency: 33 * time.Millisecond}
+	for allowance, expected := range map[time.Duration]bool{0: false, 30 * time.Millisecond: true} {
+		voter := &peers.Member{IsConnected: true, Latency: 90 * time.Millisecond, Allowance: allowance, Status: &wire.ReplicaStatus{Eligible: true}}
+		if actual := isFit(voter, own); actual != expected {
+			t.Errorf("with an allowance of %v, isFit is %t, expected %t", allowance, actual, expected)
+		}
+	}
+}

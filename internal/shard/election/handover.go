@@ -80,7 +80,7 @@ func isFit(voter, own *peers.Member) bool {
 	if lacksProver := voter.Status.GetLacksProver(); lacksProver != own.Status.GetLacksProver() {
 		return isAvailable(voter) && !lacksProver
 	}
-	return isAvailable(voter) && !detector.IsOutlier(voter.Latency*3/2, own.Latency)
+	return isAvailable(voter) && !detector.IsOutlier((voter.Latency-voter.Allowance)*3/2, own.Latency)
 }
 
 func (e *Election) observeVoters(input *Input) {
@@ -97,7 +97,7 @@ func (e *Election) observeVoters(input *Input) {
 		switch {
 		case !isFit(voter, own):
 			current.fitTicks, current.betterTicks = 0, 0
-		case !detector.IsOutlier(own.Latency, voter.Latency) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
+		case !detector.IsOutlier(own.Latency-voter.Allowance, voter.Latency) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
 			current.betterTicks = 0
 		}
 	}

@@ -46,11 +46,12 @@ func (m *Monitor) GetCondition() *Condition { return m.condition.Load() }
 func (m *Monitor) assessCondition() {
 	a, ticks := &m.assessor, m.ticks.Load()
 	condition := &Condition{Latency: max(m.measureChain(), m.measureLinks(), m.measureReplicas())}
+	// lowest is the latency of the fastest node. The allowance of a peer counts half, since IsOutlier doubles it.
 	lowest := condition.Latency
 	var connected []*remote
 	for _, current := range *m.remotes.Load() {
 		if state := current.state.Load(); state.isConnected {
-			connected, lowest = append(connected, current), min(lowest, state.getLatency())
+			connected, lowest = append(connected, current), min(lowest, state.getLatency()+state.allowance/2)
 		} else {
 			condition.ImpairedNodes = append(condition.ImpairedNodes, current.name)
 		}
@@ -59,10 +60,10 @@ func (m *Monitor) assessCondition() {
 		return cmp.Compare(a.state.Load().getLatency(), b.state.Load().getLatency())
 	})
 	for _, current := range connected {
-		switch latency := current.state.Load().getLatency(); {
-		case detector.IsOutlier(latency, lowest):
+		switch state := current.state.Load(); {
+		case detector.IsOutlier(state.getLatency()-state.allowance, lowest):
 			condition.ImpairedNodes = append(condition.ImpairedNodes, current.name)
-		case detector.IsOutlier(condition.Latency, latency):
+		case detector.IsOutlier(condition.Latency-state.allowance, state.getLatency()):
 			condition.FasterPeers = append(condition.FasterPeers, current.name)
 		}
 	}

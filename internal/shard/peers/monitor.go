@@ -63,6 +63,9 @@ type Member struct {
 	Latency time.Duration
 	// RoundTrip is the time in which a heartbeat is echoed.
 	RoundTrip time.Duration
+	// Allowance is the difference between the member's Latency and this node's that their regions explain. Comparisons
+	// subtract it from the higher one, so that a distant region does not seem slow before the others do.
+	Allowance time.Duration
 	// Status is the newest one, or nil.
 	Status *wire.ReplicaStatus
 }
@@ -144,7 +147,7 @@ func (m *Monitor) GetMember(name string, shard block.ShardID) Member {
 	if current := m.findRemote(name); current != nil {
 		state := current.state.Load()
 		member.Incarnation, member.Latency, member.RoundTrip = state.heartbeat.GetIncarnation(), state.getLatency(), state.roundTrip
-		member.Status = findStatus(state.heartbeat, shard)
+		member.Allowance, member.Status = state.allowance, findStatus(state.heartbeat, shard)
 		member.IsConnected, member.IsRecent = state.isConnected && member.Status != nil, state.isRecent
 	}
 	return member

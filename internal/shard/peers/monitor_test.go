@@ -32,9 +32,12 @@ type testCluster struct {
 	nodes           map[string]*testNode
 }
 
-func startCluster() *testCluster {
+func startCluster() *testCluster { return startClusterWithDelays(nil) }
+
+func startClusterWithDelays(getLinkDelay func(from, to string) time.Duration) *testCluster {
 	scheduler := simulator.NewScheduler(1)
 	c := &testCluster{Scheduler: scheduler, network: scheduler.NewNetwork(), nodes: map[string]*testNode{}}
+	c.network.GetLinkDelay = getLinkDelay
 	config := &wire.Config{Placements: []*wire.Placement{{Replicas: nodeNames}}}
 	for _, name := range nodeNames {
 		config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: name})
@@ -126,5 +129,20 @@ func TestOrderingElectionMakesNoNodeSlow(t *testing.T) {
 	c.isChainElecting = true
 	if c.RunUntil(1500*time.Millisecond, func() bool { return c.nodes["a"].GetCondition().IsSlow }) {
 		t.Errorf("the condition during the election is %+v", c.nodes["a"].GetCondition())
+	}
+}
+
+func TestDistantNodeIsSlowOnlyAfterTheSameDelayAsOthers(t *testing.T) {
+	roundTrips := map[string]time.Duration{"ab": 30 * time.Millisecond, "ac": 60 * time.Millisecond, "bc": 70 * time.Millisecond}
+	for name, floor := range map[string]time.Duration{"b": roundTrips["ab"], "c": roundTrips["ac"]} {
+		for delay, expected := range map[time.Duration]bool{70 * time.Millisecond: false, 110 * time.Millisecond: true} {
+			c := startClusterWithDelays(func(from, to string) time.Duration { return roundTrips[min(from, to)+max(from, to)] / 2 })
+			c.nodes[name].chainDelay = floor + delay
+			c.RunFor(3 * time.Second)
+			own, other := c.nodes[name].GetCondition(), c.nodes["a"].GetCondition()
+			if own.IsSlow != expected || slices.Contains(other.ImpairedNodes, name) != expected {
+				t.Errorf("with a delay of %v in %s the conditions are %+v and %+v, expected slowness to be %t", delay, name, own, other, expected)
+			}
+		}
 	}
 }

@@ -9,6 +9,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+const (
+	// A round trip below minRegionRoundTrip stays within a region.
+	minRegionRoundTrip = 10 * time.Millisecond
+	// maxAllowance keeps a link that has been slow since a node's start from passing as distance.
+	maxAllowance = 35 * time.Millisecond
+)
+
 // remote is the failure detection for one other node. Only name and state may be read off the monitor's loop.
 type remote struct {
 	name  string
@@ -23,13 +30,15 @@ type remote struct {
 	// inbound observes every heartbeat, and mutual those that show that the peer hears this node too.
 	inbound, mutual detector.Silence
 	roundTrip       detector.Latency
+	// shortestRoundTrip is that of the peer's current start, or 0 before the first.
+	shortestRoundTrip time.Duration
 }
 
 // remoteState is immutable.
 type remoteState struct {
 	heartbeat             *wire.NodeHeartbeat
 	isConnected, isRecent bool
-	roundTrip             time.Duration
+	roundTrip, allowance  time.Duration
 }
 
 func (s *remoteState) getLatency() time.Duration {
@@ -54,12 +63,26 @@ func (r *remote) recordHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duratio
 	if !r.inbound.IsSilent() && heartbeat.GetIncarnation() == r.heartbeat.GetIncarnation() && heartbeat.GetSendMicros() < r.heartbeat.GetSendMicros() {
 		return
 	}
+	if heartbeat.GetIncarnation() != r.heartbeat.GetIncarnation() {
+		r.shortestRoundTrip = 0
+	}
 	r.heartbeat, r.arrivalTime, r.silentTicks = heartbeat, now, 0
 	r.inbound.Observe()
 	if echo := time.Duration(heartbeat.GetEchoMicros()) * time.Microsecond; echo != 0 {
 		r.mutual.Observe()
 		r.roundTrip.Observe(max(0, now-echo))
+		if sample := max(time.Microsecond, now-echo); r.shortestRoundTrip == 0 || sample < r.shortestRoundTrip {
+			r.shortestRoundTrip = sample
+		}
 	}
+}
+
+// computeAllowance returns the value of Member.Allowance.
+func (r *remote) computeAllowance() time.Duration {
+	if r.shortestRoundTrip < minRegionRoundTrip {
+		return 0
+	}
+	return min(r.shortestRoundTrip/2, maxAllowance)
 }
 
 func (r *remote) recordExit() {
@@ -78,7 +101,7 @@ func (r *remote) computeEcho(now time.Duration) time.Duration {
 // publishState calls onChange for each shard whose election may have to react.
 func (r *remote) publishState(onChange func(block.ShardID)) {
 	next := remoteState{
-		heartbeat: r.heartbeat, isConnected: !r.mutual.IsSilent(), roundTrip: r.roundTrip.Get(),
+		heartbeat: r.heartbeat, isConnected: !r.mutual.IsSilent(), roundTrip: r.roundTrip.Get(), allowance: r.computeAllowance(),
 		isRecent: r.heartbeat != nil && time.Duration(r.silentTicks)*heartbeatInterval <= max(maxSilenceTimeout, r.inbound.GetTimeout()),
 	}
 	previous := r.state.Load()
