@@ -15,7 +15,7 @@ Only chunks and the origin are irreplaceable. `backup.Repair` has three steps, w
 3. **One manifest** names all of it. The verifier records that manifest and its snapshot in one change of the configuration. The command needs no admin call, so a repair without a cluster is the same code, and
    a cluster that starts later switches by itself.
 
-Equal blocks still export to equal objects, so most repairs end with the old names and write no manifest. That is now an outcome and not a requirement. It is also why a cluster in version 4 can be repaired in the usual case.
+Equal blocks still export to equal objects, so most repairs end with the old names and write no manifest. That is now an outcome and not a requirement.
 
 `set-history --discard-lost-history` writes the manifest that a repair of an empty location would: one lost span, the orderers' state and a snapshot without objects.
 
@@ -47,6 +47,7 @@ The answer is `unavailable` or `STATUS_UNKNOWN`, as in an outage, because the ch
 - The replacement first had the height of the newest snapshot that could be read. With the newest one gone, that was below the cold height, the verifier could not record it, and the command reported success.
   It now has the head's height in that case, and the command checks the switch.
 - With all descriptors gone, a shard's whole history was re-executed as one export. The snapshots' own block numbers now divide it as before.
+- A new snapshot first needed `finish-upgrade`, which itself can need the damaged table. A snapshot without lost spans has the old format, so the switch now works in version 4 too.
 - A lost span first claimed every key. A [state-only copy](state-first-copies.md) inherits those ranges, and would have refused every new ID.
 - The load test expected every receipt above the lost height. With a retention of 1 s, payments whose IDs were dated before the cold height became final above it, and one that was still open could never end.
   That is the third rule above. Looking past a lost span once an ID's own record is found elsewhere would narrow it, and is not built.

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -224,4 +225,43 @@ func TestRepairPassesALostChunkUnderLoad(t *testing.T) {
 	harness.RunCommand(t, "backup", "--to", directory, "--without-cluster", "--repair", "--verify").RequireSuccess(t)
 	l.Cluster = restoreCluster(t, directory)
 	l.requireEveryOutcome(t)
+}
+
+// The ledger is idle, so each shard's newest block is lost, and so is the height of the new snapshot.
+func TestIdleLedgerStartsAgainInItsEmptiedLocation(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	cluster := harness.Start(t, harness.Options{
+		Shards: 2, Accounts: 10, InitialBalance: 1000, Provers: 1, Arguments: []string{"--history-location", directory, "--local-retention", "1s"},
+	})
+	payment, hold := client.Transfer{ID: client.NewID(), From: 1, To: 2, Amount: 10}, client.Transfer{ID: client.NewID(), Kind: client.KindHold, From: 3, To: 4, Amount: 10}
+	harness.RequireFinal(t, cluster.NewClient(t), payment)
+	harness.RequireFinal(t, cluster.NewClient(t), hold)
+	cluster.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
+	height := expireAll(t, cluster)
+	cluster.Stop(t)
+	harness.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
+	cluster.Reopen(t)
+	cluster.RunCommand(t, "cluster", "set-history", "--discard-lost-history").RequireSuccess(t)
+	cluster.RunCommand(t, "backup", "--to", directory, "--verify", commandTimeout).RequireSuccess(t)
+	cluster.RunCommand(t, "cluster", "seal", commandTimeout).RequireSuccess(t)
+	cluster.Stop(t)
+	cluster = restoreCluster(t, directory)
+
+	for method, request := range map[string]string{
+		"CreateTransfers": fmt.Sprintf(`{"transfers": [{"id": %q, "kind": "KIND_REFUND", "from": 2, "to": 1, "paymentId": %q, "amount": 1}]}`, client.NewID(), payment.ID),
+		"CreateAccounts":  fmt.Sprintf(`{"accounts": [{"id": %q, "reference": "customer-1", "unique": true}]}`, client.NewID()),
+	} {
+		requireAnswer(t, cluster, method, request, "unavailable")
+	}
+	requireAnswer(t, cluster, "ListEntries", `{"account": 1}`, " lost")
+	requireAnswer(t, cluster, "ListBlocks", `{"fromHeight": 1}`, fmt.Sprintf("the blocks of heights 1 to %d are lost", height))
+	cluster.RunCommand(t, "account", "create", "--unique", "--reference=customer-2").RequireSuccess(t)
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{Kind: client.KindVoid, From: 3, HoldID: hold.ID})
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 5})
+	harness.RequireBalances(t, cluster.NewClient(t), map[uint64]uint64{1: 985, 2: 1015, 3: 1000})
+	if summary := cluster.RunCommand(t, "statement", "1", fmt.Sprint("--from-height=", height+1), "--summary").RequireSuccess(t); !strings.Contains(summary, "990") {
+		t.Errorf("the summary is %q, expected the opening balance 990", summary)
+	}
+	cluster.RunCommand(t, "audit", "--archive", directory).RequireSuccess(t)
 }

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -28,13 +27,9 @@ func TestRepairReplacesTheIndexTablesOfThePreviousRelease(t *testing.T) {
 	harness.RequireNoError(t, os.RemoveAll(filepath.Join(location, "shards")))
 	c.Binary = harness.GetBinary(t)
 	c.RunCommand(t, "backup", "--to", location, "--verify").RequireFailure(t, "is missing")
-	c.RunCommand(t, "backup", "--to", location, "--verify", "--repair").RequireFailure(t, "finish-upgrade")
+	c.RunCommand(t, "backup", "--to", location, "--verify", "--repair").RequireFailure(t, "upgrade them first")
 	c.Stop(t)
 	c.Reopen(t)
-	c.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
-	// This waits until the upload has left the shared prefix.
-	harness.RequireFinal(t, c.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 1})
-	c.RunCommand(t, "backup", "--to", location).RequireSuccess(t)
 	c.RunCommand(t, "backup", "--to", location, "--verify", "--repair").RequireSuccess(t)
 	c.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
 }

@@ -36,10 +36,10 @@ func (h *Head) OpenRepaired(ctx context.Context, history *wire.HistoryConfig) (*
 	return repaired, snapshot, nil
 }
 
-// IsRepairPending reports whether m continues a repair that follows the verified manifest of history. Before cluster version 5,
-// the cluster reads such a manifest back like any other.
+// IsRepairPending reports whether m continues a repair that follows the verified manifest of history. A node of an earlier
+// release reads such a manifest back like any other, and keeps its snapshot.
 func (m *Manifest) IsRepairPending(history *wire.HistoryConfig) bool {
-	return history.GetVerifiedManifest() != 0 && m.RelistedManifest > history.GetVerifiedManifest() && !isSharedNumber(m.RelistedManifest)
+	return history.GetVerifiedManifest() != 0 && m.RelistedManifest > history.GetVerifiedManifest()
 }
 
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one,

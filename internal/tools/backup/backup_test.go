@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -74,7 +73,7 @@ func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollard
 }
 
 func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
-	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion, VerifiedManifest: math.MaxUint64}, nil
+	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion}, nil
 }
 
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {

@@ -111,8 +111,8 @@ func (r *run) commitRepair(ctx context.Context, repair *location.Repair) (*locat
 		if err != nil {
 			return nil, err
 		}
-		if replacement != nil && r.isHistoryLocation() && repair.ContinuesSharedPrefix() {
-			return nil, fmt.Errorf("%w. Its replacement has other names, which needs cluster version 5: run 'pollard cluster finish-upgrade' first", replacer.damage)
+		if replacement != nil && r.isHistoryLocation() && r.settings.GetVerifiedManifest() == 0 {
+			return nil, fmt.Errorf("%w. Its replacement has other names, to which only nodes of this release can switch: upgrade them first", replacer.damage)
 		}
 		if head, err := repair.Commit(ctx, replacement); !errors.Is(err, location.ErrNewSnapshot) {
 			return head, err
@@ -123,8 +123,8 @@ func (r *run) commitRepair(ctx context.Context, repair *location.Repair) (*locat
 
 // waitForSwitch waits until the nodes read old blocks through repaired, or through a later manifest.
 func (r *run) waitForSwitch(ctx context.Context, repaired *location.Head) error {
-	// The nodes of an earlier release do not report their manifest, and no repair gives them another snapshot.
-	if repaired.ContinuesSharedPrefix() {
+	// The nodes of an earlier release report no manifest, and get no other snapshot. Nor does a cluster before its first read-back.
+	if r.settings.GetVerifiedManifest() == 0 {
 		return nil
 	}
 	newest := repaired
