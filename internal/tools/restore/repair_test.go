@@ -176,3 +176,38 @@ func TestRepairReplacesAnIndexTableOfAnotherEncoding(t *testing.T) {
 		t.Errorf("the snapshot is still %s, expected one with other tables", result.Snapshot)
 	}
 }
+
+func TestRepairIncludesASnapshotThatTheClusterWritesMeanwhile(t *testing.T) {
+	t.Parallel()
+	objects, chain := newLocation(t, nil), locationtest.NewChain(t, 1, 50)
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	verified, err := head.ReadSnapshot(t.Context(), head.Snapshot)
+	requireNoError(t, err)
+	// No block records this snapshot, so its loss needs a replacement.
+	verified.Name, verified.Weight = "", 1
+	lostName, err := head.WriteSnapshot(t.Context(), verified)
+	requireNoError(t, err)
+	head, err = head.Amend(t.Context(), func(next *location.Manifest) { next.Snapshot = lostName })
+	requireNoError(t, err)
+	objects.DeleteObject(lostName)
+
+	client, hasRaced := objects.Connect(), false
+	client.Hook = func(operation objectstoretest.Operation, name string) error {
+		if operation != objectstoretest.BeforeWrite || !strings.HasPrefix(name, "manifests/") || hasRaced {
+			return nil
+		}
+		hasRaced = true
+		writer, err := location.OpenWriter(t.Context(), head, head)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(writer.AppendBlocks(t.Context(), chain.Extend(20).Raw[50:]), writer.WriteChainState(t.Context())))
+		writer.Next.PendingSnapshot, err = head.WriteSnapshot(t.Context(), &wire.HistorySnapshot{
+			Height: 70, ChainState: writer.Next.ChainState, Previous: lostName, Shards: exportShards(t, chain, head, 70, verified, store.Tuning{}),
+		})
+		return errors.Join(err, writer.Commit(t.Context()))
+	}
+	result := repairLocation(t, client)
+	if snapshot, err := result.ReadSnapshot(t.Context(), result.Snapshot); err != nil || snapshot.GetHeight() != 70 || result.PendingSnapshot != "" {
+		t.Errorf("the snapshot is %v with the error %v, expected height 70, up to which the cluster may let history expire", snapshot, err)
+	}
+}
