@@ -40,6 +40,8 @@ const (
 	maxTaskElements = block.MaxWeight
 	// cancellationInterval is the interval at which the contexts of waiting calls are polled.
 	cancellationInterval = 25 * time.Millisecond
+	// A poll covers the next minPolledSteps, and so many more that it reaches each step within about maxPollCycle.
+	minPolledSteps, maxPollCycle = 256, time.Second
 )
 
 var errNoHeight = errors.New("no ordering majority confirmed the chain's height in time")
@@ -89,7 +91,7 @@ type Reader struct {
 	// confirmationTime is the shortest of the previous confirmationWindow, and nextConfirmationTime that since windowStart.
 	confirmationTime, nextConfirmationTime time.Duration
 	windowStart                            time.Time
-	// steps has those that have started, until the poll after their end.
+	// steps has those that have started, until the poll after their end, in the order of their next polls.
 	steps  []step
 	leases leaseTracker
 }
@@ -202,10 +204,18 @@ func (r *Reader) addStep(started step) {
 	if len(r.steps) > 1 {
 		return
 	}
-	eventloop.Repeat(r.loop, cancellationInterval, func() bool {
-		r.steps = slices.DeleteFunc(r.steps, func(current step) bool { return !current.failCancelledCalls() })
-		return len(r.steps) > 0
-	})
+	eventloop.Repeat(r.loop, cancellationInterval, r.pollSteps)
+}
+
+// pollSteps reports whether any step remains. Reading all of them each time would slow a node down the more it is behind.
+func (r *Reader) pollSteps() bool {
+	for range min(len(r.steps), minPolledSteps+len(r.steps)/int(maxPollCycle/cancellationInterval)) {
+		if current := r.steps[0]; current.failCancelledCalls() {
+			r.steps = append(r.steps, current)
+		}
+		r.steps[0], r.steps = nil, r.steps[1:]
+	}
+	return len(r.steps) > 0
 }
 
 // confirmation holds the calls of one batch that wait for the ordering majority.

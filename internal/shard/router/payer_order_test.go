@@ -21,7 +21,7 @@ func TestRouterKeepsEachPayersOrder(t *testing.T) {
 		for index, answer := range test.FirstAnswers {
 			r.handleForwardReply(network.ids[0], []receipt.Update{{Index: index, Receipt: answer}})
 		}
-		current := r.submissions[0]
+		current := r.submissions.all[0]
 		r.forwardSubmission(current, loop.Now())
 		if !slices.Equal(current.forwardedPositions, test.Runnable) {
 			t.Errorf("%s: the operations %v were forwarded again, expected %v", test.Name, current.forwardedPositions, test.Runnable)

@@ -26,20 +26,23 @@ const (
 	minAttemptsPerTimeout = 3
 )
 
+// pollsPerTick is about the number of reads that a tick visits without a deadline or a retry.
+const pollsPerTick = 8
+
 // read is a request without effects, so it can be tried on one replica after another. An attempt that
 // is slow stays valid while the next one runs.
 type read struct {
+	scheduleEntry
 	// newMessage returns the request of one attempt.
 	newMessage func(id uint64) proto.Message
 	// accept consumes a reply and reports whether the read is complete.
 	accept func(reply) bool
-	// finish is called once, when the read is complete or has timed out.
+	// finish is called once, when the read is complete or has timed out. It is nil from then on.
 	finish func()
 
-	options              query.Options
-	deadline             time.Time
-	retryTime            time.Time
-	isLookup, isFinished bool
+	options             query.Options
+	deadline, retryTime time.Time
+	isLookup            bool
 	// workTime is how long a replica may take for the newest message, or 0.
 	workTime time.Duration
 	// targets are the replicas that the current round has yet to try.
@@ -48,9 +51,13 @@ type read struct {
 	attempts   []attempt
 }
 
+func (r *read) isFinished() bool { return r.finish == nil }
+
 type attempt struct {
 	id     uint64
 	target string
+	// timeoutTime is the read's retryTime when the attempt was sent.
+	timeoutTime time.Time
 	// wasImpaired means that the target was already known to be silent or slow.
 	wasImpaired bool
 }
@@ -158,7 +165,8 @@ func (r *Router) startRead(options query.Options, current *read) {
 	now := r.Loop.Now()
 	current.options, current.deadline = options, computeDeadline(now, options.Timeout)
 	r.tryNextReplica(current, now)
-	r.reads = append(r.reads, current)
+	r.reads.addRequest(current)
+	r.scheduleRead(current, now)
 	r.StartTicking()
 }
 
@@ -176,6 +184,7 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 		delay = max(delay, current.workTime)
 	}
 	current.retryTime = now.Add(delay)
+	current.attempts[len(current.attempts)-1].timeoutTime = current.retryTime
 	r.Network.Send(next.target, message)
 	if lookup, isLookup := message.(*wire.LookupRequest); isLookup && next.target == r.status.Leader {
 		r.maybeLookUpThroughRelay(current, lookup)
@@ -191,49 +200,99 @@ func (r *Router) handleReadReply(from string, id uint64, next reply) {
 		delete(r.attempts, id)
 	}
 	next.id = id
-	switch {
+	now, lastIndex := r.Loop.Now(), len(current.attempts)-1
+	switch last := &current.attempts[lastIndex]; {
 	case current.accept(next):
+		if id == last.id && now.Before(last.timeoutTime) {
+			r.hedges.recordTimelyAnswer(lastIndex)
+		}
 		source := readSource{from, current.isLookup}
 		r.completedIDs[source] = max(r.completedIDs[source], id)
 		r.finishRead(current)
-	case next.isPartial, id != current.attempts[len(current.attempts)-1].id:
+		r.startHedges(now)
+	case next.isPartial, id != last.id:
 	case len(current.targets) > 0:
-		r.tryNextReplica(current, r.Loop.Now())
+		r.tryNextReplica(current, now)
 	default:
-		current.retryTime = r.Loop.Now().Add(TickInterval << min(current.roundCount, maxRetryShift))
+		current.retryTime = now.Add(TickInterval << min(current.roundCount, maxRetryShift))
 	}
+	r.scheduleRead(current, now)
 }
 
 // finishRead withdraws the attempts that have no reply.
 func (r *Router) finishRead(current *read) {
-	current.isFinished = true
+	finish := current.finish
 	for _, open := range current.attempts {
 		if r.attempts[open.id] != nil {
 			delete(r.attempts, open.id)
 			r.Network.Send(open.target, &wire.ReadCancellation{Shard: uint32(r.Shard), Id: open.id})
 		}
 	}
-	current.finish()
+	*current = read{} // The schedule may keep it for a while.
+	finish()
+}
+
+// computePollDelay returns when a read next checks its context. It is at most a tick while reads are few.
+func (r *Router) computePollDelay() time.Duration {
+	return min(time.Duration(len(r.reads.all)/pollsPerTick)*TickInterval+time.Nanosecond, cancellationInterval)
+}
+
+// scheduleRead makes sure that a visit comes in time for the read's deadline and retry, and polls its context.
+func (r *Router) scheduleRead(current *read, now time.Time) {
+	visitTime := getEarlier(current.deadline, now.Add(max(current.retryTime.Sub(now), 0)))
+	if current.options.Context != nil {
+		visitTime = getEarlier(visitTime, now.Add(r.computePollDelay()))
+	}
+	r.reads.requestVisit(current, visitTime)
 }
 
 func (r *Router) tickReads(now time.Time) {
-	for _, current := range r.reads {
-		var awaited *attempt
-		if count := len(current.attempts); count > 0 && r.attempts[current.attempts[count-1].id] != nil {
-			awaited = &current.attempts[count-1]
-		}
-		switch {
-		case current.isFinished:
-		case !now.Before(current.deadline) || current.options.Context != nil && current.options.Context.Err() != nil:
-			r.finishRead(current)
-		case awaited != nil && !awaited.wasImpaired && r.isImpaired(awaited.target):
-			r.tryNextReplica(current, now)
-		case !now.Before(current.retryTime):
-			if awaited != nil {
-				r.avoidTarget(readSource{awaited.target, current.isLookup}, awaited.id, now)
-			}
-			r.tryNextReplica(current, now)
+	if len(r.reads.all) == 0 {
+		r.impairedNodes, r.overdueIDs = nil, nil
+		return
+	}
+	previous := r.impairedNodes
+	r.impairedNodes = r.ListImpairedNodes()
+	if slices.ContainsFunc(r.impairedNodes, func(name string) bool { return !slices.Contains(previous, name) }) {
+		for _, current := range r.reads.all {
+			r.reads.requestVisit(current, now)
 		}
 	}
-	r.reads = slices.DeleteFunc(r.reads, func(current *read) bool { return current.isFinished })
+	r.reads.visitDue(now, r.visitRead)
+	r.startHedges(now)
+}
+
+func (r *Router) visitRead(current *read, now time.Time) {
+	var awaited *attempt
+	if count := len(current.attempts); count > 0 && r.attempts[current.attempts[count-1].id] != nil {
+		awaited = &current.attempts[count-1]
+	}
+	switch {
+	case !now.Before(current.deadline) || current.options.Context != nil && current.options.Context.Err() != nil:
+		r.finishRead(current)
+	case awaited != nil && !awaited.wasImpaired && r.isImpaired(awaited.target):
+		r.tryNextReplica(current, now)
+	case now.Before(current.retryTime):
+	case awaited == nil:
+		r.tryNextReplica(current, now)
+	default:
+		r.avoidTarget(readSource{awaited.target, current.isLookup}, awaited.id, now)
+		r.overdueIDs, current.retryTime = append(r.overdueIDs, awaited.id), current.deadline
+	}
+	r.scheduleRead(current, now)
+}
+
+// startHedges starts the next attempts of the reads that have waited longest, within the budget.
+func (r *Router) startHedges(now time.Time) {
+	for ; len(r.overdueIDs) > 0; r.overdueIDs = r.overdueIDs[1:] {
+		current := r.attempts[r.overdueIDs[0]]
+		if current == nil || current.attempts[len(current.attempts)-1].id != r.overdueIDs[0] {
+			continue
+		}
+		if !r.hedges.takeHedge(now) {
+			return
+		}
+		r.tryNextReplica(current, now)
+		r.scheduleRead(current, now)
+	}
 }

@@ -28,10 +28,8 @@ const (
 	MaxBatchSize = receipt.MaxEncodedCount
 	// TickInterval is the resolution of timeouts and retries.
 	TickInterval = 25 * time.Millisecond
-	// sweepInterval is the time between two searches for cancelled submissions, and the age from which they include one.
-	sweepInterval = time.Second
-	// maxScanInterval separates the scans of all submissions while none has a deadline or a retry.
-	maxScanInterval = time.Minute
+	// cancellationInterval is the time between two checks of a submission that only waits for the chain.
+	cancellationInterval = time.Second
 	// firstRetryDelay is the least wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
 	// replica is not sent more work.
 	firstRetryDelay = 200 * time.Millisecond
@@ -71,16 +69,12 @@ type Router struct {
 	// receiptHeight is the greatest height in a reply's receipts, which status may not have reached.
 	receiptHeight atomic.Uint64
 
-	// submissions are in the order of their arrival, and include finished ones for a while.
-	submissions []*submission
+	submissions schedule[*submission]
+	// abandonedCount submissions have timed out since the last call of pruneWatches.
+	abandonedCount int
 	// unansweredCounts has an element for each caller that has used the shard.
 	unansweredCounts map[string]*int
-	// scanTime is at or before the next deadline of any submission, and the next retry of any that is not in forwards.
-	// forwardRetryTime is at or before the next retry of those that are.
-	scanTime, forwardRetryTime time.Time
-	// sweepTime is that of the next search for cancelled submissions.
-	sweepTime time.Time
-	// maxRetryDelay is that of the last tick.
+	// maxRetryDelay is the greatest since shortenRetries last limited the waits.
 	maxRetryDelay time.Duration
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.
 	forwards map[uint64]*submission
@@ -97,7 +91,12 @@ type Router struct {
 	// replyBuffer holds a decoded reply, and updateBuffer the updates for one delivery.
 	replyBuffer, updateBuffer []receipt.Update
 
-	reads []*read
+	reads schedule[*read]
+	// overdueIDs are those of the attempts that have timed out, and whose successors wait for hedges.
+	overdueIDs []uint64
+	hedges     hedgeBudget
+	// impairedNodes is the result of ListImpairedNodes at the last tick with a read.
+	impairedNodes []string
 	// attempts has the unfinished reads, by the ID of each of their remote attempts.
 	attempts map[uint64]*read
 	// targets caches listNearestTargets until targetsExpiry. Reads share it, so it is replaced and never modified.
@@ -228,10 +227,10 @@ func (r *Router) ApplyUpdate(update *client.Update) {
 	if r.status.Epoch != previous.Epoch {
 		r.checkWatches()
 		now := r.Loop.Now()
-		for _, current := range r.submissions {
+		for _, current := range r.submissions.all {
 			current.attemptCount = 0
 			r.forwardSubmission(current, now)
-			r.scheduleScan(current)
+			r.scheduleSubmission(current, now)
 		}
 	}
 }
@@ -251,26 +250,30 @@ func (r *Router) Tick(now time.Time) bool {
 	r.shortenRetries(now)
 	r.tickSubmissions(now)
 	r.tickReads(now)
-	return len(r.submissions)+len(r.reads) > 0
+	return len(r.submissions.all)+len(r.reads.all) > 0
 }
 
-// shortenRetries limits the waits that began under a longer step delay than the present one.
+// shortenRetries limits the waits that began under a much longer step delay than the present one. On a busy node that delay
+// changes a little at every tick.
 func (r *Router) shortenRetries(now time.Time) {
-	previous := r.maxRetryDelay
-	if r.maxRetryDelay = r.computeRetryDelay(maxRetryShift); r.maxRetryDelay >= previous {
+	present := r.computeRetryDelay(maxRetryShift)
+	if present > r.maxRetryDelay*3/4 {
+		r.maxRetryDelay = max(r.maxRetryDelay, present)
 		return
 	}
+	r.maxRetryDelay = present
 	limitWait := func(retryTime *time.Time, delay time.Duration) {
 		if retryTime.Sub(now) > delay {
 			*retryTime = now.Add(delay)
 		}
 	}
-	for _, current := range r.submissions {
+	for _, current := range r.submissions.all {
 		limitWait(&current.retryTime, r.maxRetryDelay)
-		r.scheduleScan(current)
+		r.scheduleSubmission(current, now)
 	}
-	for _, current := range r.reads {
+	for _, current := range r.reads.all {
 		limitWait(&current.retryTime, max(r.maxRetryDelay, current.options.Timeout/maxRetriesPerTimeout))
+		r.scheduleRead(current, now)
 	}
 }
 

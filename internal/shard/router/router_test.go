@@ -21,7 +21,7 @@ func TestForwardIsNotResentWhileItsLeaderReportsIt(t *testing.T) {
 	for range 2 {
 		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
 	}
-	reported, lost := r.submissions[0], r.submissions[1]
+	reported, lost := r.submissions.all[0], r.submissions.all[1]
 	for _, isReporting := range []bool{true, false} {
 		for range 10 {
 			if scheduler.RunFor(100 * time.Millisecond); isReporting {
@@ -58,7 +58,7 @@ func TestWithheldOperationsAreResentAtOnceOnlyAfterAnAnswer(t *testing.T) {
 			t.Fatalf("after reply %d, %d forwards have been sent, expected %d", index, len(network.ids), step.expectedForwardCount)
 		}
 	}
-	if current := r.submissions[0]; !slices.Equal(current.forwardedPositions, []int{2, 3}) || current.retryTime.Sub(loop.Now()) != firstRetryDelay {
+	if current := r.submissions.all[0]; !slices.Equal(current.forwardedPositions, []int{2, 3}) || current.retryTime.Sub(loop.Now()) != firstRetryDelay {
 		t.Errorf("the positions %v are resent after %v, expected [2 3] after %v", current.forwardedPositions, current.retryTime.Sub(loop.Now()), firstRetryDelay)
 	}
 }
@@ -108,14 +108,14 @@ func TestSweepEndsAnOldCancelledSubmissionAndKeepsARecentOne(t *testing.T) {
 			func(updates []receipt.Update) { endedIndexes = append(endedIndexes, updates[0].Index) })
 		accepted := receipt.Update{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 1}}
 		r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[index], Updates: receipt.EncodeUpdates([]receipt.Update{accepted})})
-		scheduler.RunFor(sweepInterval * 3 / 4)
+		scheduler.RunFor(cancellationInterval * 3 / 4)
 	}
 	cancel()
 	for _, expected := range [][]int{{0}, {0, 1}} {
 		r.Tick(loop.Now())
-		if !slices.Equal(endedIndexes, expected) || len(r.submissions) != 2-len(expected) {
-			t.Fatalf("the submissions %v have ended and %d remain, expected the end of %v", endedIndexes, len(r.submissions), expected)
+		if !slices.Equal(endedIndexes, expected) || len(r.submissions.all) != 2-len(expected) {
+			t.Fatalf("the submissions %v have ended and %d remain, expected the end of %v", endedIndexes, len(r.submissions.all), expected)
 		}
-		scheduler.RunFor(sweepInterval)
+		scheduler.RunFor(cancellationInterval)
 	}
 }

@@ -30,6 +30,7 @@ type slot struct {
 
 // submission is the part of one call that belongs to this shard.
 type submission struct {
+	scheduleEntry
 	operations []block.Operation
 	// indexes has each operation's index in the call.
 	indexes             []int32
@@ -79,8 +80,8 @@ func (r *Router) Submit(operations []block.Operation, indexes []int32, options r
 	}
 	r.forwardSubmission(current, now)
 	if current.unfinishedCount > 0 {
-		r.submissions = append(r.submissions, current)
-		r.scheduleScan(current)
+		r.submissions.addRequest(current)
+		r.scheduleSubmission(current, now)
 		r.StartTicking()
 	}
 }
@@ -243,34 +244,17 @@ func (s *submission) checkInterruption() (isHeld, isEnded bool) {
 	return isHeld, isEnded || s.options.Context != nil && s.options.Context.Err() != nil
 }
 
-// scheduleScan makes sure that a scan comes in time for the submission's deadline and retry.
-func (r *Router) scheduleScan(current *submission) {
-	if !current.isFinished() && current.deadline.Before(r.scanTime) {
-		r.scanTime = current.deadline
+// scheduleSubmission makes sure that a visit comes in time for the submission's deadline and retry.
+func (r *Router) scheduleSubmission(current *submission, now time.Time) {
+	visitTime := getEarlier(current.deadline, now.Add(cancellationInterval))
+	switch {
+	case current.unansweredCount == 0:
+	case current.retryTime.IsZero():
+		visitTime = now
+	default:
+		visitTime = getEarlier(visitTime, current.retryTime)
 	}
-	if current.unansweredCount == 0 {
-		return
-	}
-	bound := &r.scanTime
-	if r.forwards[current.forwardID] == current {
-		bound = &r.forwardRetryTime
-	}
-	if current.retryTime.Before(*bound) {
-		*bound = current.retryTime
-	}
-}
-
-// isScanDue updates forwardRetryTime once that has passed. Most forwards have their reply by then, and need no scan.
-func (r *Router) isScanDue(now time.Time) bool {
-	if !now.Before(r.forwardRetryTime) {
-		r.forwardRetryTime = now.Add(maxScanInterval)
-		for _, current := range r.forwards {
-			if current.retryTime.Before(r.forwardRetryTime) {
-				r.forwardRetryTime = current.retryTime
-			}
-		}
-	}
-	return !now.Before(r.scanTime) || !now.Before(r.forwardRetryTime)
+	r.submissions.requestVisit(current, visitTime)
 }
 
 // isQueuedAtLeader reports whether the leader is still answering the submission's forward or earlier ones. A resend would
@@ -280,48 +264,30 @@ func (r *Router) isQueuedAtLeader(current *submission, now time.Time) bool {
 	return isTimedOut && r.oldestAnsweredID <= current.forwardID && now.Sub(r.oldestAnsweredTime) < firstRetryDelay
 }
 
-// tickSubmissions handles timeouts, retries and cancellations. Most ticks have none, and read no submission.
+// tickSubmissions handles timeouts, retries and cancellations.
 func (r *Router) tickSubmissions(now time.Time) {
-	for len(r.submissions) > 0 && r.submissions[0].isFinished() {
-		r.submissions[0], r.submissions = nil, r.submissions[1:]
-	}
-	scanned := r.submissions
-	switch {
-	case r.isScanDue(now):
-		r.scanTime = now.Add(maxScanInterval)
-	case !now.Before(r.sweepTime):
-		// Most submissions end before they are that old, whether or not they are cancelled.
-		isRecent := func(current *submission) bool {
-			return !current.isFinished() && now.Sub(current.startTime) < sweepInterval
-		}
-		if index := slices.IndexFunc(scanned, isRecent); index >= 0 {
-			scanned = scanned[:index]
-		}
-	default:
-		return
-	}
-	r.sweepTime = now.Add(sweepInterval)
-	if r.scanSubmissions(scanned, now) {
+	r.submissions.visitDue(now, r.visitSubmission)
+	if r.abandonedCount > len(r.submissions.all)/2 {
+		r.abandonedCount = 0
 		r.pruneWatches()
 	}
-	unfinished := slices.DeleteFunc(scanned, (*submission).isFinished)
-	r.submissions = slices.Delete(r.submissions, len(unfinished), len(scanned))
 }
 
-func (r *Router) scanSubmissions(submissions []*submission, now time.Time) (hasAbandoned bool) {
-	for _, current := range submissions {
-		switch _, isEnded := current.checkInterruption(); {
-		case current.isFinished():
-		case !now.Before(current.deadline) || isEnded:
-			r.abandonSubmission(current, receipt.RefusalUnavailable)
-			hasAbandoned = true
-		case current.unansweredCount == 0 || now.Before(current.retryTime):
-		case r.isQueuedAtLeader(current, now):
-			current.retryTime = now.Add(firstRetryDelay)
-		default:
-			r.forwardSubmission(current, now)
-		}
-		r.scheduleScan(current)
+func (r *Router) visitSubmission(current *submission, now time.Time) {
+	// Most visits are for the retry of a forward that has its reply. Such a submission soon ends, whether or not it is cancelled.
+	isEnded := !now.Before(current.deadline)
+	if !isEnded && (current.unansweredCount > 0 || now.Sub(current.startTime) >= cancellationInterval) {
+		_, isEnded = current.checkInterruption()
 	}
-	return hasAbandoned
+	switch {
+	case isEnded:
+		r.abandonSubmission(current, receipt.RefusalUnavailable)
+		r.abandonedCount++
+	case current.unansweredCount == 0 || now.Before(current.retryTime):
+	case r.isQueuedAtLeader(current, now):
+		current.retryTime = now.Add(firstRetryDelay)
+	default:
+		r.forwardSubmission(current, now)
+	}
+	r.scheduleSubmission(current, now)
 }

@@ -114,7 +114,7 @@ func TestOperationIsNotForwardedAheadOfOneThatItsCallerMustResend(t *testing.T) 
 		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: firstAnswer}})
 		r.status = &chain.ShardStatus{Epoch: 2, Leader: "node-2"}
 		r.checkWatches()
-		current := r.submissions[0]
+		current := r.submissions.all[0]
 		r.forwardSubmission(current, loop.Now())
 		if !slices.Equal(current.forwardedPositions, []int{2}) || current.unfinishedCount != 1 {
 			t.Errorf("wait %d: forwarded the positions %v with %d unfinished, expected only that of the other payer", wait, current.forwardedPositions, current.unfinishedCount)
@@ -149,7 +149,7 @@ func TestFenceHoldsAndEndsSubmissions(t *testing.T) {
 	}
 	requireAfterScan := func(forwardCount int, expected ...receipt.Status) {
 		t.Helper()
-		scheduler.RunFor(sweepInterval)
+		scheduler.RunFor(cancellationInterval)
 		if r.Tick(loop.Now()); len(network.ids) != forwardCount || !slices.Equal(statuses, expected) {
 			t.Fatalf("got %d forwards and the statuses %v, expected %d and %v", len(network.ids), statuses, forwardCount, expected)
 		}

@@ -97,7 +97,8 @@ func (r *Router) endWatch(ended *watch, height block.Height) {
 				r.finishOperation(current, position, &slot.pending)
 			case current.options.Wait == receipt.WaitFinal && !chain.IsSealed(r.config):
 				r.setState(current, position, slotUnanswered)
-				current.retryTime, r.scanTime = time.Time{}, time.Time{}
+				current.retryTime = time.Time{}
+				r.scheduleSubmission(current, r.Loop.Now())
 			default:
 				r.finishOperation(current, position, &dropped)
 			}

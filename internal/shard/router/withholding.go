@@ -6,7 +6,8 @@ func (r *Router) resendWithheld(id uint64) {
 	if current := r.forwards[id]; current != nil && current.unansweredCount < current.forwardedCount {
 		// The forward was not lost, so it does not lengthen the retry delay.
 		current.attemptCount = max(current.attemptCount-1, 0)
-		r.forwardSubmission(current, r.Loop.Now())
-		r.scheduleScan(current)
+		now := r.Loop.Now()
+		r.forwardSubmission(current, now)
+		r.scheduleSubmission(current, now)
 	}
 }
