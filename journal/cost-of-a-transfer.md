@@ -127,4 +127,4 @@ An account takes 112 bytes: 16 in each of three stores, and 16 of state and 16 o
 | --- | --- | --- |
 | Trees that start one level higher | 96 | Measured and rejected: at 60,000/s the nodes used 1.18 and 1.14 cores instead of 1.07 and 1.03, or 1.9 µs more for a transfer |
 | The standby reads its store's state | 96 | Not built: a failover would copy the state first |
-| The leader and the standby keep only their changes to the store's state | 80 | Not built. It is the only way to the goal, and changes every access of the state: long records, hold slots and the store's lock |
+| The leader and the standby keep only their changes to the store's state | 80 | [Built later](shared-accounts.md) |
