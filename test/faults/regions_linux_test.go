@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +31,7 @@ var (
 	regionWorkers  = flag.Int("region-workers", 8, "in BenchmarkRegions, the sleeping prover workers of each region")
 	leaderZone     = flag.String("leader-zone", "", "in BenchmarkRegions, the argument of `pollard cluster set-leader-zone`")
 	generatorFlags = flag.String("generator-flags", "", "in BenchmarkRegions, further flags of `pollard bench`")
+	routeFlags     = flag.String("route-flags", "", "in BenchmarkRegions, flags of `ip route` for the links, such as initcwnd")
 	kernelSettings = flag.String("sysctl", "", "in BenchmarkRegions, a `file` of kernel settings for each region")
 )
 
@@ -89,8 +92,53 @@ func BenchmarkRegions(b *testing.B) {
 	}
 }
 
+// BenchmarkRegionsLink measures one TCP connection between the two most distant regions: the time for its first 4 MB, as
+// after an election, and then its throughput.
+func BenchmarkRegionsLink(b *testing.B) {
+	regions := startConfiguredRegions(b)
+	var listener net.Listener
+	var sender net.Conn
+	harness.RequireNoError(b, regions[2].runInside(func() (err error) {
+		listener, err = net.Listen("tcp", regions[2].address+":0")
+		return err
+	}))
+	defer listener.Close()
+	harness.RequireNoError(b, regions[1].runInside(func() (err error) {
+		sender, err = net.Dial("tcp", listener.Addr().String())
+		return err
+	}))
+	defer sender.Close()
+	receiver, err := listener.Accept()
+	harness.RequireNoError(b, err)
+	defer receiver.Close()
+	measureTransfer := func(byteCount int) time.Duration {
+		startTime := time.Now()
+		go sender.Write(make([]byte, byteCount)) //nolint:errcheck // The receiver reports an error.
+		_, err := io.CopyN(io.Discard, receiver, int64(byteCount))
+		harness.RequireNoError(b, err)
+		return time.Since(startTime)
+	}
+	b.ReportMetric(measureTransfer(4e6).Seconds()*1000, "first-4MB-ms")
+	b.ReportMetric(300/measureTransfer(300e6).Seconds(), "MB/s")
+	time.Sleep(2 * time.Second)
+	b.ReportMetric(measureTransfer(4e6).Seconds()*1000, "4MB-after-a-pause-ms")
+	b.ReportMetric(0, "ns/op")
+}
+
+func startConfiguredRegions(b *testing.B) []*region {
+	regions := startRegions(b, regionRoundTrips)
+	for _, location := range regions {
+		_, err := location.runCommand("ip", strings.Fields(fmt.Sprintf("route replace 10.77.0.0/16 dev %s %s", tunnelName, *routeFlags))...)
+		if err == nil && *kernelSettings != "" {
+			_, err = location.runCommand("sysctl", "--load="+*kernelSettings)
+		}
+		harness.RequireNoError(b, err)
+	}
+	return regions
+}
+
 func startRegionalCluster(b *testing.B) *regionalCluster {
-	c := &regionalCluster{Cluster: &harness.Cluster{Directory: b.TempDir()}, b: b, binary: harness.GetBinary(b), regions: startRegions(b, regionRoundTrips)}
+	c := &regionalCluster{Cluster: &harness.Cluster{Directory: b.TempDir()}, b: b, binary: harness.GetBinary(b), regions: startConfiguredRegions(b)}
 	topology, locations := map[string][]map[string]any{}, map[string]*region{}
 	addProcess := func(role string, location *region) map[string]any {
 		name := fmt.Sprint(role, "-", len(topology[role+"s"])+1)
@@ -106,10 +154,6 @@ func startRegionalCluster(b *testing.B) *regionalCluster {
 			addProcess("node", location)
 		}
 		addProcess("prover", location)["workers"] = *regionWorkers
-		if *kernelSettings != "" {
-			_, err := location.runCommand("sysctl", "--load="+*kernelSettings)
-			harness.RequireNoError(b, err)
-		}
 	}
 	content, err := json.Marshal(topology)
 	harness.RequireNoError(b, err)

@@ -100,12 +100,20 @@ func (r *region) createNamespace() (err error) {
 // enterNamespace moves the calling thread into the region.
 func (r *region) enterNamespace() error { return unix.Setns(int(r.namespace.Fd()), unix.CLONE_NEWNET) }
 
+// runInside runs work on a thread in the region. The sockets and processes that it creates stay there.
+func (r *region) runInside(work func() error) error {
+	return runOnNewThread(func() error {
+		if err := r.enterNamespace(); err != nil {
+			return err
+		}
+		return work()
+	})
+}
+
 // runCommand returns the standard output of a program that runs in the region.
 func (r *region) runCommand(name string, arguments ...string) (output []byte, err error) {
-	err = runOnNewThread(func() (err error) {
-		if err = r.enterNamespace(); err == nil {
-			output, err = exec.Command(name, arguments...).Output()
-		}
+	err = r.runInside(func() (err error) {
+		output, err = exec.Command(name, arguments...).Output()
 		return err
 	})
 	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
