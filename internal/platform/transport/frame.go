@@ -17,7 +17,7 @@ import (
 )
 
 // A frame is the payload's length and a type ID, both 32 bits in little-endian order, and then the
-// payload. The type ID is the CRC-32 of the message's full name. A frame of eight zero bytes is a ping.
+// payload. The type ID is the CRC-32 of the message's full name. A frame of eight zero bytes is a ping, and any other of type 0 is padding.
 const frameHeaderBytes = 8
 
 // maxRetainedBufferBytes is the largest buffer that a reader keeps between frames.

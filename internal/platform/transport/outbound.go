@@ -203,12 +203,16 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	defer ticker.Stop()
 	batch := append([]proto.Message{t.BuildHello()}, q.takeQueue(nil)...)
 	trust, renewalTicks := trustCheck{transport: t, certificate: recipient.certificate}, 1+rand.IntN(maxRenewalTicks)
-	for idleTicks, revokedTicks := 0, 0; ; {
-		for unsent := batch; (len(unsent) > 0 || idleTicks == pingTicks) && ctx.Err() == nil; idleTicks = 0 {
+	var padding warmUp
+	if q == target.bulk && keepsIdleWindows() {
+		padding = newWarmUp(t.options.Role, recipient.Role)
+	}
+	for idleTicks, revokedTicks, paddingBytes := 0, 0, 0; ; {
+		for unsent := batch; (len(unsent) > 0 || idleTicks == pingTicks || paddingBytes > 0) && ctx.Err() == nil; idleTicks = 0 {
 			buffer := writeBuffers.Get()
 			*buffer = (*buffer)[:0]
 			if len(unsent) == 0 {
-				*buffer = append(*buffer, make([]byte, frameHeaderBytes)...)
+				*buffer, paddingBytes = appendPadding(*buffer, paddingBytes)
 			}
 			*buffer, unsent = q.appendFrames(*buffer, unsent)
 			if err := coalescing.writeThrough(connection, *buffer); err != nil {
@@ -243,6 +247,9 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 				}
 			}
 			idleTicks++
+			if padding.targetBytes > 0 {
+				paddingBytes = padding.computePaddingBytes(readSocketState(socket), time.Now())
+			}
 		}
 		batch = q.takeQueue(batch)
 	}

@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// A failover moves the log, the runs and the bodies to bulk connections that have carried nothing. Between regions, TCP's
+// slow start would then take over half a second. So an idle connection sends padding until its congestion window has grown.
+// See journal/three-regions.md.
+
+const (
+	// minWarmUpRoundTrip excludes the connections within a region.
+	minWarmUpRoundTrip = 10 * time.Millisecond
+	// ordererWindowBytes holds a round trip of the log at a million payments a second, and as much of a backlog.
+	// nodeWindowBytes holds two full bodies.
+	ordererWindowBytes, nodeWindowBytes = 4 << 20, 1 << 20
+	// A connection sends at most paddingWindowCount times its target in each paddingPeriod. One warm-up takes about twice the
+	// target, and losses may keep the window below it for good.
+	paddingWindowCount = 3
+	paddingPeriod      = time.Hour
+)
+
+// socketState is what the kernel reports about a connection.
+type socketState struct {
+	minRoundTrip time.Duration
+	windowBytes  int
+	// isIdle means that at most a ping is unacknowledged.
+	isIdle bool
+}
+
+// warmUp decides the padding of one connection. The zero value sends none.
+type warmUp struct {
+	targetBytes int
+	budget      *rate.Limiter
+}
+
+func newWarmUp(sender, recipient wire.Role) warmUp {
+	targetBytes := nodeWindowBytes
+	switch {
+	case sender == wire.RoleOrderer && recipient == wire.RoleOrderer:
+		targetBytes = ordererWindowBytes
+	case sender != wire.RoleNode || recipient == wire.RoleProver: // Streams and jobs stay within a region.
+		return warmUp{}
+	}
+	budgetBytes := paddingWindowCount * targetBytes
+	return warmUp{targetBytes, rate.NewLimiter(rate.Limit(float64(budgetBytes)/paddingPeriod.Seconds()), budgetBytes)}
+}
+
+// computePaddingBytes returns one window or 0, so that the next message waits for at most a round trip.
+func (w warmUp) computePaddingBytes(state socketState, now time.Time) int {
+	if state.minRoundTrip < minWarmUpRoundTrip || !state.isIdle || state.windowBytes >= w.targetBytes || !w.budget.AllowN(now, state.windowBytes) {
+		return 0
+	}
+	return state.windowBytes
+}
+
+// appendPadding appends a frame that every release skips, and that does not count as a bulk read. With 0 bytes it is a ping.
+func appendPadding(buffer []byte, byteCount int) (_ []byte, remainingBytes int) {
+	length := min(byteCount, minBulkFrameBytes)
+	return append(binary.LittleEndian.AppendUint64(buffer, uint64(length)), make([]byte, length)...), byteCount - length
+}

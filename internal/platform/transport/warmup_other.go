@@ -1,0 +1,9 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+func keepsIdleWindows() bool { return false }
+
+func readSocketState(net.Conn) socketState { return socketState{} }
