@@ -26,4 +26,4 @@ A location then has about 100,000 manifests for each generation, plus those sinc
 
 The limit is a number and not the retention, so a retention of seconds does not bring these cases within a pause of seconds.
 
-**Not tested:** a deletion in S3, and a real cluster that reaches the limit. The tests build such a location.
+**Not tested:** a deletion in a real S3 store, and a real cluster that reaches the limit. The tests build such a location.

@@ -24,7 +24,7 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-var commandTimeout = "--timeout=25s"
+var commandTimeout = "--timeout=" + harness.Timeout.String()
 
 // startExpiringLedger returns a ledger under load whose history has begun to expire, and two final payments that have: one with a
 // time-ordered ID and one with a random ID. Nothing more expires.
@@ -170,6 +170,16 @@ func TestNewLocationStartsAboveLostHistoryUnderLoad(t *testing.T) {
 			t.Fatalf("a new payment has the receipts %v and the error %v, expected an outcome", receipts, err)
 		}
 	}
+
+	// If the old location's chunks return, a repair brings every answer back.
+	chunks, err := filepath.Glob(filepath.Join(old+".lost", "blocks", "000000", "[0-9]*"))
+	harness.RequireNoError(t, err)
+	for _, path := range chunks {
+		harness.RequireNoError(t, os.Rename(path, filepath.Join(next, "blocks", "000000", filepath.Base(path))))
+	}
+	l.RunCommand(t, "backup", "--to", next, "--repair", "--verify", commandTimeout).RequireSuccess(t)
+	l.requireEveryOutcome(t)
+	l.RunCommand(t, "audit").RequireSuccess(t)
 }
 
 func TestRepairPassesALostChunkUnderLoad(t *testing.T) {

@@ -362,7 +362,7 @@ func (r *Repair) Commit(ctx context.Context, replacement *wire.HistorySnapshot) 
 			return name == "" || name == previous.Snapshot || name == previous.PendingSnapshot
 		}
 		r.Snapshot, r.PendingSnapshot = newest.Snapshot, newest.PendingSnapshot
-		if replacement != nil && !(isKnown(newest.Snapshot) && isKnown(newest.PendingSnapshot)) {
+		if replacement != nil && (!isKnown(newest.Snapshot) || !isKnown(newest.PendingSnapshot)) {
 			return nil, ErrNewSnapshot
 		}
 		if err := r.readBackPages(ctx, r.Spans); err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -124,5 +125,27 @@ func TestOnlyAnErrorDocumentDescribesAnObject(t *testing.T) {
 				t.Errorf("status %d with body %q gives the error %v, expected a definite one: %t", status, body, err, expected)
 			}
 		}
+	}
+}
+
+func TestBucketTellsAForbiddenRemovalAndAFullQuotaFromOtherErrors(t *testing.T) {
+	bucket := openTestBucket(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+		code := path.Base(request.URL.Path)
+		if code == "allowed" && request.Method == http.MethodDelete {
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		writer.WriteHeader(http.StatusForbidden)
+		_, _ = io.WriteString(writer, "<Error><Code>"+code+"</Code></Error>")
+	})
+	if err := bucket.RemoveObject(t.Context(), "allowed"); err != nil {
+		t.Error(err)
+	}
+	if err := bucket.RemoveObject(t.Context(), "AccessDenied"); !IsWriteProtected(err) || IsFull(err) {
+		t.Errorf("the removal has the error %v, expected only write protection", err)
+	}
+	if err := bucket.WriteObject(t.Context(), "QuotaExceeded", []byte("data")); !IsFull(err) || IsWriteProtected(err) {
+		t.Errorf("the write has the error %v, expected only a full store", err)
 	}
 }

@@ -122,11 +122,8 @@ func (s *Store) completeLostSpans(next *snapshotDescriptor, pace index.Pace) err
 	for tree, spans := range next.Spans {
 		next.Spans[tree] = index.TrimLostSpans(spans, uint64(cold.Number), uint64(cold.Height))
 	}
-	return s.trees[idTree].ExportLocalEntries(next.Spans[idTree], func(span *index.Span, entry *index.Entry) {
-		// The block's own height is lost. A read of this one fails, unless it has that very block.
-		if entry.Values[1]&heightFlag == 0 {
-			entry.Values[1] = heightFlag | span.LastHeight
-		}
+	return s.trees[idTree].ExportLocalEntries(next.Spans[idTree], func(entry *index.Entry) {
+		entry.Values[1] = max(entry.Values[1], heightFlag) // This removes a checksum, and keeps a height.
 	}, pace)
 }
 

@@ -17,6 +17,7 @@ import (
 // An entry of the ID tree has a fingerprint of the key, and two values that let one record be read and
 // verified without its block: the record's offset in the body, creditFlag and position; and its checksum.
 // An exported entry has heightFlag and the block's height in place of the checksum, since the location verifies whole bodies.
+// One of a lost span may have heightFlag alone, and its height is then in the history tree or lost.
 const (
 	creditFlag  = 1 << 14 // above every position, which is below block.MaxWeight
 	offsetShift = 15
@@ -223,7 +224,7 @@ func (r *Record) isListedUnder(key block.Key) (isListed bool) {
 }
 
 func (s *Store) readIndexedRecord(entry index.Entry, buffer []byte) (Record, error) {
-	if entry.Values[1]&heightFlag != 0 {
+	if entry.Values[1] > heightFlag {
 		return s.readColdRecord(entry, block.Height(entry.Values[1]&^heightFlag))
 	}
 	info, err := s.getBlockInfo(block.Number(entry.Number))

@@ -57,7 +57,7 @@ func TrimLostSpans(spans []Span, coldNumber, coldHeight uint64) []Span {
 
 // ExportLocalEntries gives each span without a table the entries that the tree keeps for cold blocks. convert may change their
 // values. It requires WithContext, and blocks.
-func (t *Tree) ExportLocalEntries(spans []Span, convert func(*Span, *Entry), pace Pace) error {
+func (t *Tree) ExportLocalEntries(spans []Span, convert func(*Entry), pace Pace) error {
 	for index := range spans {
 		span := &spans[index]
 		if span.HasTable() {
@@ -68,7 +68,7 @@ func (t *Tree) ExportLocalEntries(spans []Span, convert func(*Span, *Entry), pac
 			return errors.New("the replica has no entries of its cold blocks")
 		}
 		err := t.writeLeaf(span, nil, pace, func(cold *Cold) bool { return cold.KeyLimit == keyLimit }, func(entry *Entry) bool {
-			convert(span, entry)
+			convert(entry)
 			return entry.Key >= keyLimit
 		})
 		if err != nil {
