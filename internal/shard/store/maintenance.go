@@ -23,8 +23,8 @@ const (
 // flushProgress decides when the memtables become tables.
 type flushProgress struct {
 	phase flushPhase
-	// indexedNumber is the last block that the manifest's tables cover.
-	indexedNumber block.Number
+	// indexedNumber is the last block that the manifest's tables cover, and frozenNumber that of the newest flush, or 0.
+	indexedNumber, frozenNumber block.Number
 	// entryCount has been added since the last flush started, at startTime. The next one is due from threshold on.
 	entryCount, threshold int
 	startTime             time.Time
@@ -88,7 +88,9 @@ func (s *Store) maybeStartFlush() {
 	for _, saved := range s.saved {
 		replayFrom = min(replayFrom, saved.start)
 	}
-	s.flush = flushProgress{phase: flushSyncingLog, indexedNumber: s.flush.indexedNumber, threshold: s.drawFlushThreshold(), startTime: s.options.Loop.Now()}
+	s.flush = flushProgress{
+		phase: flushSyncingLog, indexedNumber: s.flush.indexedNumber, frozenNumber: number, threshold: s.drawFlushThreshold(), startTime: s.options.Loop.Now(),
+	}
 	for _, tree := range s.trees {
 		tree.FreezeMemtable()
 	}

@@ -27,3 +27,17 @@ func TestOnlyABusyStoreGrowsItsMemtables(t *testing.T) {
 		t.Errorf("a quiet and a busy store flushed %d and %d times, expected %d and a quarter to a half of that", quietCount, busyCount, fixedCount)
 	}
 }
+
+func TestChangesOfARunningFlushAreNotInMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newHistory(t, 1, 3, 4), 1)
+	f.tuning = Tuning{}
+	requireNoError(t, f.openStore())
+	if f.commitThrough(3); !f.store.HasChangesInMemory(2) {
+		t.Fatal("before any flush, the changes of block 3 are not in memory")
+	}
+	if f.store.FlushTip(); f.store.HasChangesInMemory(2) || !f.store.HasChangesInMemory(3) {
+		t.Errorf("during the flush of block 3, HasChangesInMemory is %t after block 2 and %t after block 3, expected false and true",
+			f.store.HasChangesInMemory(2), f.store.HasChangesInMemory(3))
+	}
+}

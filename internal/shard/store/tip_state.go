@@ -16,5 +16,7 @@ func (s *Store) VisitTipState(number block.Number, visit func(*state.State)) {
 }
 
 // HasChangesInMemory reports whether a read of accounts after block number needs no index table. It must be called on the loop.
-// A flush that is just ending may make it read the table that it has written.
-func (s *Store) HasChangesInMemory(number block.Number) bool { return number >= s.flush.indexedNumber }
+// A running flush replaces its memtables off the loop, so those count as tables.
+func (s *Store) HasChangesInMemory(number block.Number) bool {
+	return number >= max(s.flush.indexedNumber, s.flush.frozenNumber)
+}
