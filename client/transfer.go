@@ -36,6 +36,8 @@ const (
 
 	KindEscrow       = pollardv1.Kind_KIND_ESCROW
 	KindReturnEscrow = pollardv1.Kind_KIND_RETURN_ESCROW
+	// KindLostBlocks is the feed's notice that earlier events of a shard have changed: see pollardv1.LossEvent.
+	KindLostBlocks = pollardv1.Kind_KIND_LOST_BLOCKS
 )
 
 // Transfer is a request to move or reserve money. With only From, To and Amount it is a plain payment;

@@ -30,6 +30,7 @@ func init() {
 		newSetHistoryCommand(flags),
 		newSealCommand(flags),
 		newRecoverCommand(flags),
+		newChangeCommand(flags, "reopen-shard N", "Let a shard accept payments again after the loss of blocks", 1, reopenShard),
 		newSetUTCOffsetCommand(flags),
 	)
 	rootCommand.AddCommand(parent)

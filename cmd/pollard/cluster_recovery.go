@@ -28,9 +28,12 @@ func setDeadNodeTimeout(command *cobra.Command, ledger *client.Client, arguments
 
 func newRecoverCommand(flags *clientFlags) *cobra.Command {
 	var lost []string
+	var discardsBlocks bool
+	var reportDirectory string
 	command := newChangeCommand(flags, "recover --lost NAMES", "Resume without orderers and nodes that are lost for good, and retire them", 0,
 		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
-			return recoverCluster(command, &recoveryCaller{call: ledger.CallRunningNode}, strings.Fields(strings.Join(lost, " ")))
+			request := &pollardv1.RecoverClusterRequest{Lost: strings.Fields(strings.Join(lost, " ")), DiscardLostBlocks: discardsBlocks}
+			return recoverCluster(command, &recoveryCaller{call: ledger.CallRunningNode}, request, reportDirectory)
 		})
 	command.Long = `Declare orderers and nodes lost for good. Their certificates are revoked, and the cluster resumes without them.
 If the orderers have no leader, they continue the longest surviving log as a new generation. What only the lost
@@ -38,9 +41,15 @@ processes have reported as final is then lost, so start one of them instead if y
 
 The command refuses if a named process answers, if another orderer or node does not, or if it would lose a block
 that a survivor or the history location knows to be final. If most orderers are lost, it waits for their replacements.
-It registers every replacement that runs.`
+It registers every replacement that runs.
+
+With --discard-lost-blocks, a shard whose last blocks neither a running node nor the history location has continues
+without its internal operations in those. The other shards lose nothing. The command writes the debits, new debts and
+lost accounts of each such shard to a file, and the shard then awaits 'pollard cluster reopen-shard'.`
 	command.Flags().StringSliceVar(&lost, "lost", nil, "the `names` of the lost orderers and nodes, separated by commas")
-	cobra.CheckErr(command.MarkFlagRequired("lost"))
+	command.Flags().BoolVar(&discardsBlocks, "discard-lost-blocks", false, "also continue each shard whose last blocks no copy has")
+	command.Flags().StringVar(&reportDirectory, "report-dir", ".", "the `directory` for the files of --discard-lost-blocks")
+	command.MarkFlagsOneRequired("lost", "discard-lost-blocks")
 	return command
 }
 
@@ -67,21 +76,24 @@ func (c *recoveryCaller) callCoordinator(ctx context.Context, request func(conte
 	return c.call(ctx, func(ctx context.Context, _ *connect.Client) error { return request(ctx, c.coordinator) })
 }
 
-func recoverCluster(command *cobra.Command, caller *recoveryCaller, lost []string) (string, error) {
+func recoverCluster(command *cobra.Command, caller *recoveryCaller, request *pollardv1.RecoverClusterRequest, reportDirectory string) (string, error) {
 	var response *pollardv1.RecoverClusterResponse
 	if err := repeatStep(command, func() (_ string, err error) {
-		response, err = callAdminThrough(command, caller.callAnyNode, adminService.RecoverCluster, &pollardv1.RecoverClusterRequest{Lost: lost})
+		response, err = callAdminThrough(command, caller.callAnyNode, adminService.RecoverCluster, request)
 		if missing := response.GetMissingReplacements(); len(missing) > 0 {
 			return fmt.Sprintf("waiting for replacements of %s: run 'pollard issue NAME --replace' for each, and start it on an empty data directory", strings.Join(missing, ", ")), err
 		}
-		return "", err
+		return response.GetWaitingFor(), err
 	}); err != nil {
 		return "", err
 	}
 	for _, warning := range response.GetWarnings() {
 		fmt.Fprintln(command.ErrOrStderr(), warning)
 	}
-	lines := []string{fmt.Sprintf("The cluster runs generation %d, and has retired %s. Never start those again.", response.GetGeneration(), strings.Join(lost, ", "))}
+	var lines []string
+	if lost := request.GetLost(); len(lost) > 0 {
+		lines = append(lines, fmt.Sprintf("The cluster runs generation %d, and has retired %s. Never start those again.", response.GetGeneration(), strings.Join(lost, ", ")))
+	}
 	for _, replacement := range response.GetReplacements() {
 		if _, err := callAdminThrough(command, caller.callCoordinator, adminService.RegisterProcess, replacement); err != nil {
 			return "", fmt.Errorf("the cluster has resumed, but the replacement of %s needs 'pollard cluster replace': %w", replacement.GetName(), err)
@@ -90,6 +102,12 @@ func recoverCluster(command *cobra.Command, caller *recoveryCaller, lost []strin
 	}
 	if shards := response.GetShardsWithoutMajority(); len(shards) > 0 {
 		lines = append(lines, fmt.Sprintf("Shards %v have lost their majority. They pay again once a surviving copy is on other nodes or on replacements.", shards))
+	}
+	if request.GetDiscardLostBlocks() {
+		losses, err := reportLosses(command, caller, response.GetLosses(), reportDirectory)
+		if lines = append(lines, losses...); err != nil {
+			return "", err
+		}
 	}
 	return strings.Join(append(lines, "'pollard status' shows what is left to replace."), "\n"), nil
 }

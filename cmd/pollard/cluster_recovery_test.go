@@ -47,7 +47,7 @@ func TestRecoverRegistersTheReplacementsThroughItsCoordinator(t *testing.T) {
 	}}
 	command, lost := new(cobra.Command), []string{"orderer-1", "node-1"}
 	command.SetContext(t.Context())
-	if _, err := recoverCluster(command, caller, lost); err != nil || !slices.Equal(nodes[0].registered, lost) {
+	if _, err := recoverCluster(command, caller, &pollardv1.RecoverClusterRequest{Lost: lost}, ""); err != nil || !slices.Equal(nodes[0].registered, lost) {
 		t.Errorf("recoverCluster returns %v, and its coordinator has registered %v, expected %v", err, nodes[0].registered, lost)
 	}
 }

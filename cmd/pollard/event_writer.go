@@ -73,6 +73,7 @@ func (e *lineEncoder) addEventObject(event *pollardv1.TransferEvent, orderedAt, 
 	e.addTransferFlags(transfer)
 	e.addNonzeroNumber("counterparty", transfer.GetCounterparty())
 	e.addNonzeroNumber("escrow_account", event.GetEscrowAccount())
+	e.addLoss(event.GetLoss())
 	if event.GetLimits() != nil {
 		e.addChangedLimits(event.GetLimits().ProtoReflect())
 	}
@@ -92,7 +93,15 @@ func (e *lineEncoder) addEventText(event *pollardv1.TransferEvent, orderedAt, cu
 	e.text = append(append(e.text, " id="...), transfer.GetId()...)
 	e.addNumber("from", transfer.GetFrom())
 	e.addOperationText(event, event.GetLimits().ProtoReflect())
+	e.addLoss(event.GetLoss())
 	e.addNonemptyString("cursor", cursor)
+}
+
+func (e *lineEncoder) addLoss(loss *pollardv1.LossEvent) {
+	if loss != nil {
+		e.addNumber("shard", uint64(loss.GetShard()))
+		e.addNumber("first_height", loss.GetFirstHeight())
+	}
 }
 
 // addOperationText adds the fields that follow the operation's identity. limits is as for addChangedLimits, or a nil message.

@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"internal/ordering", "internal/ledger/evidence", "internal/ledger/ledgertest", "internal/cluster/placement"},
 	{"internal/prover", "internal/history"},
 	{"internal/shard"},
-	{"internal/history/uploader", "internal/history/locationtest"},
+	{"internal/history/uploader", "internal/history/substitution", "internal/history/locationtest"},
 	{"internal/node"},
 	{"internal/gateway"},
 	{"client"},

@@ -133,6 +133,9 @@ func TestEachKindBecomesItsOperation(t *testing.T) {
 
 func TestPublicEnumsMatchTheLedger(t *testing.T) {
 	for value, name := range pollardv1.Kind_name {
+		if value == int32(pollardv1.Kind_KIND_LOST_BLOCKS) { // No operation has this kind.
+			continue
+		}
 		if expected := "KIND_" + strings.ToUpper(block.Kind(value).String()); name != expected {
 			t.Errorf("kind %d is %s, expected %s", value, name, expected)
 		}

@@ -1235,10 +1235,13 @@ func (x *SealChainResponse) GetSuccessorGeneration() uint32 {
 }
 
 type RecoverClusterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lost          []string               `protobuf:"bytes,1,rep,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may be empty with discard_lost_blocks.
+	Lost []string `protobuf:"bytes,1,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Also continues each shard whose last blocks no copy has. Such a shard loses its internal operations in those blocks.
+	DiscardLostBlocks bool `protobuf:"varint,2,opt,name=discard_lost_blocks,json=discardLostBlocks,proto3" json:"discard_lost_blocks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverClusterRequest) Reset() {
@@ -1278,6 +1281,13 @@ func (x *RecoverClusterRequest) GetLost() []string {
 	return nil
 }
 
+func (x *RecoverClusterRequest) GetDiscardLostBlocks() bool {
+	if x != nil {
+		return x.DiscardLostBlocks
+	}
+	return false
+}
+
 type RecoverClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If this is not empty, nothing has changed: start replacements of these orderers, and repeat the call.
@@ -1289,8 +1299,12 @@ type RecoverClusterResponse struct {
 	// These pay again once a surviving copy has been copied to other nodes, or to the replacements.
 	ShardsWithoutMajority []uint32 `protobuf:"varint,4,rep,packed,name=shards_without_majority,json=shardsWithoutMajority,proto3" json:"shards_without_majority,omitempty"`
 	Warnings              []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If this is not empty, no block has been discarded: repeat the call.
+	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// With discard_lost_blocks, the newest loss of each shard that awaits ReopenShard.
+	Losses        []*BlockLoss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverClusterResponse) Reset() {
@@ -1358,12 +1372,407 @@ func (x *RecoverClusterResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *RecoverClusterResponse) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
+func (x *RecoverClusterResponse) GetLosses() []*BlockLoss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+type BlockLoss struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FirstNumber uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	LastNumber  uint64                 `protobuf:"varint,3,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	// The shard's balances cannot be read from this height until its first block after last_number.
+	FirstHeight   uint64 `protobuf:"varint,4,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockLoss) Reset() {
+	*x = BlockLoss{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockLoss) ProtoMessage() {}
+
+func (x *BlockLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockLoss.ProtoReflect.Descriptor instead.
+func (*BlockLoss) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *BlockLoss) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+type GetLostBlockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLostBlockRequest) Reset() {
+	*x = GetLostBlockRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLostBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLostBlockRequest) ProtoMessage() {}
+
+func (x *GetLostBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLostBlockRequest.ProtoReflect.Descriptor instead.
+func (*GetLostBlockRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetLostBlockRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetLostBlockRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type GetLostBlockResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// One for each credit to another shard that has survived.
+	Debits      []*RecoveredDebit `protobuf:"bytes,2,rep,name=debits,proto3" json:"debits,omitempty"`
+	DebtChanges []*DebtChange     `protobuf:"bytes,3,rep,name=debt_changes,json=debtChanges,proto3" json:"debt_changes,omitempty"`
+	// In the last block of a loss: the accounts that any of its blocks had created. They are closed.
+	LostAccounts  []uint64 `protobuf:"varint,4,rep,packed,name=lost_accounts,json=lostAccounts,proto3" json:"lost_accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLostBlockResponse) Reset() {
+	*x = GetLostBlockResponse{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLostBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLostBlockResponse) ProtoMessage() {}
+
+func (x *GetLostBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLostBlockResponse.ProtoReflect.Descriptor instead.
+func (*GetLostBlockResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *GetLostBlockResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetLostBlockResponse) GetDebits() []*RecoveredDebit {
+	if x != nil {
+		return x.Debits
+	}
+	return nil
+}
+
+func (x *GetLostBlockResponse) GetDebtChanges() []*DebtChange {
+	if x != nil {
+		return x.DebtChanges
+	}
+	return nil
+}
+
+func (x *GetLostBlockResponse) GetLostAccounts() []uint64 {
+	if x != nil {
+		return x.LostAccounts
+	}
+	return nil
+}
+
+type RecoveredDebit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From   uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To     uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Amount uint64                 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Kind   Kind                   `protobuf:"varint,5,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
+	// The operation is a split or a capture, whose other credits may be lost.
+	IsPartlyLost  bool `protobuf:"varint,6,opt,name=is_partly_lost,json=isPartlyLost,proto3" json:"is_partly_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredDebit) Reset() {
+	*x = RecoveredDebit{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredDebit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredDebit) ProtoMessage() {}
+
+func (x *RecoveredDebit) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredDebit.ProtoReflect.Descriptor instead.
+func (*RecoveredDebit) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RecoveredDebit) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RecoveredDebit) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RecoveredDebit) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RecoveredDebit) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *RecoveredDebit) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_TRANSFER
+}
+
+func (x *RecoveredDebit) GetIsPartlyLost() bool {
+	if x != nil {
+		return x.IsPartlyLost
+	}
+	return false
+}
+
+// DebtChange has what an account owes before and after a block.
+type DebtChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebtChange) Reset() {
+	*x = DebtChange{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebtChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebtChange) ProtoMessage() {}
+
+func (x *DebtChange) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebtChange.ProtoReflect.Descriptor instead.
+func (*DebtChange) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DebtChange) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *DebtChange) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *DebtChange) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type ReopenShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenShardRequest) Reset() {
+	*x = ReopenShardRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenShardRequest) ProtoMessage() {}
+
+func (x *ReopenShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenShardRequest.ProtoReflect.Descriptor instead.
+func (*ReopenShardRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ReopenShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16pollard/v1/admin.proto\x12\n" +
-	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pollard/v1/asset.proto\"^\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pollard/v1/asset.proto\x1a\x19pollard/v1/transfer.proto\"^\n" +
 	"\x0eChangeResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12%\n" +
 	"\x0epending_micros\x18\x02 \x01(\x04R\rpendingMicros\"l\n" +
@@ -1439,9 +1848,10 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x11SealChainResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x121\n" +
-	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration\"+\n" +
+	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration\"[\n" +
 	"\x15RecoverClusterRequest\x12\x12\n" +
-	"\x04lost\x18\x01 \x03(\tR\x04lost\"\x87\x02\n" +
+	"\x04lost\x18\x01 \x03(\tR\x04lost\x12.\n" +
+	"\x13discard_lost_blocks\x18\x02 \x01(\bR\x11discardLostBlocks\"\xd7\x02\n" +
 	"\x16RecoverClusterResponse\x121\n" +
 	"\x14missing_replacements\x18\x01 \x03(\tR\x13missingReplacements\x12\x1e\n" +
 	"\n" +
@@ -1449,7 +1859,39 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"generation\x12F\n" +
 	"\freplacements\x18\x03 \x03(\v2\".pollard.v1.RegisterProcessRequestR\freplacements\x126\n" +
 	"\x17shards_without_majority\x18\x04 \x03(\rR\x15shardsWithoutMajority\x12\x1a\n" +
-	"\bwarnings\x18\x05 \x03(\tR\bwarnings2\xad\t\n" +
+	"\bwarnings\x18\x05 \x03(\tR\bwarnings\x12\x1f\n" +
+	"\vwaiting_for\x18\x06 \x01(\tR\n" +
+	"waitingFor\x12-\n" +
+	"\x06losses\x18\a \x03(\v2\x15.pollard.v1.BlockLossR\x06losses\"\x88\x01\n" +
+	"\tBlockLoss\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x1f\n" +
+	"\vlast_number\x18\x03 \x01(\x04R\n" +
+	"lastNumber\x12!\n" +
+	"\ffirst_height\x18\x04 \x01(\x04R\vfirstHeight\"C\n" +
+	"\x13GetLostBlockRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc2\x01\n" +
+	"\x14GetLostBlockResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x122\n" +
+	"\x06debits\x18\x02 \x03(\v2\x1a.pollard.v1.RecoveredDebitR\x06debits\x129\n" +
+	"\fdebt_changes\x18\x03 \x03(\v2\x16.pollard.v1.DebtChangeR\vdebtChanges\x12#\n" +
+	"\rlost_accounts\x18\x04 \x03(\x04R\flostAccounts\"\xa8\x01\n" +
+	"\x0eRecoveredDebit\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12$\n" +
+	"\x04kind\x18\x05 \x01(\x0e2\x10.pollard.v1.KindR\x04kind\x12$\n" +
+	"\x0eis_partly_lost\x18\x06 \x01(\bR\fisPartlyLost\"T\n" +
+	"\n" +
+	"DebtChange\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"*\n" +
+	"\x12ReopenShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard2\xcb\n" +
+	"\n" +
 	"\fAdminService\x12N\n" +
 	"\vCreateToken\x12\x1e.pollard.v1.CreateTokenRequest\x1a\x1f.pollard.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -1467,7 +1909,9 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponse\x12T\n" +
 	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponse\x12H\n" +
 	"\tSealChain\x12\x1c.pollard.v1.SealChainRequest\x1a\x1d.pollard.v1.SealChainResponse\x12W\n" +
-	"\x0eRecoverCluster\x12!.pollard.v1.RecoverClusterRequest\x1a\".pollard.v1.RecoverClusterResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\x0eRecoverCluster\x12!.pollard.v1.RecoverClusterRequest\x1a\".pollard.v1.RecoverClusterResponse\x12Q\n" +
+	"\fGetLostBlock\x12\x1f.pollard.v1.GetLostBlockRequest\x1a .pollard.v1.GetLostBlockResponse\x12I\n" +
+	"\vReopenShard\x12\x1e.pollard.v1.ReopenShardRequest\x1a\x1a.pollard.v1.ChangeResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_admin_proto_rawDescOnce sync.Once
@@ -1481,7 +1925,7 @@ func file_pollard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_admin_proto_rawDescData
 }
 
-var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_pollard_v1_admin_proto_goTypes = []any{
 	(*ChangeResponse)(nil),            // 0: pollard.v1.ChangeResponse
 	(*StepResponse)(nil),              // 1: pollard.v1.StepResponse
@@ -1507,52 +1951,67 @@ var file_pollard_v1_admin_proto_goTypes = []any{
 	(*SealChainResponse)(nil),         // 21: pollard.v1.SealChainResponse
 	(*RecoverClusterRequest)(nil),     // 22: pollard.v1.RecoverClusterRequest
 	(*RecoverClusterResponse)(nil),    // 23: pollard.v1.RecoverClusterResponse
-	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 25: google.protobuf.Duration
-	(*CreateAssetRequest)(nil),        // 26: pollard.v1.CreateAssetRequest
+	(*BlockLoss)(nil),                 // 24: pollard.v1.BlockLoss
+	(*GetLostBlockRequest)(nil),       // 25: pollard.v1.GetLostBlockRequest
+	(*GetLostBlockResponse)(nil),      // 26: pollard.v1.GetLostBlockResponse
+	(*RecoveredDebit)(nil),            // 27: pollard.v1.RecoveredDebit
+	(*DebtChange)(nil),                // 28: pollard.v1.DebtChange
+	(*ReopenShardRequest)(nil),        // 29: pollard.v1.ReopenShardRequest
+	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
+	(Kind)(0),                         // 32: pollard.v1.Kind
+	(*CreateAssetRequest)(nil),        // 33: pollard.v1.CreateAssetRequest
 }
 var file_pollard_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: pollard.v1.Token.payers:type_name -> pollard.v1.AccountRange
-	24, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	30, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 2: pollard.v1.CreateTokenRequest.token:type_name -> pollard.v1.Token
 	2,  // 3: pollard.v1.ListTokensResponse.tokens:type_name -> pollard.v1.Token
-	25, // 4: pollard.v1.SetDeadNodeTimeoutRequest.timeout:type_name -> google.protobuf.Duration
+	31, // 4: pollard.v1.SetDeadNodeTimeoutRequest.timeout:type_name -> google.protobuf.Duration
 	9,  // 5: pollard.v1.RecoverClusterResponse.replacements:type_name -> pollard.v1.RegisterProcessRequest
-	4,  // 6: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
-	6,  // 7: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
-	8,  // 8: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
-	9,  // 9: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
-	10, // 10: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
-	11, // 11: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
-	12, // 12: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
-	13, // 13: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
-	15, // 14: pollard.v1.AdminService.SetDeadNodeTimeout:input_type -> pollard.v1.SetDeadNodeTimeoutRequest
-	26, // 15: pollard.v1.AdminService.CreateAsset:input_type -> pollard.v1.CreateAssetRequest
-	16, // 16: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
-	17, // 17: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
-	18, // 18: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
-	20, // 19: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
-	22, // 20: pollard.v1.AdminService.RecoverCluster:input_type -> pollard.v1.RecoverClusterRequest
-	5,  // 21: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
-	7,  // 22: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
-	0,  // 23: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
-	0,  // 24: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
-	0,  // 25: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
-	1,  // 26: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
-	1,  // 27: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
-	14, // 28: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
-	0,  // 29: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
-	0,  // 30: pollard.v1.AdminService.CreateAsset:output_type -> pollard.v1.ChangeResponse
-	0,  // 31: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
-	0,  // 32: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
-	19, // 33: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
-	21, // 34: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
-	23, // 35: pollard.v1.AdminService.RecoverCluster:output_type -> pollard.v1.RecoverClusterResponse
-	21, // [21:36] is the sub-list for method output_type
-	6,  // [6:21] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	24, // 6: pollard.v1.RecoverClusterResponse.losses:type_name -> pollard.v1.BlockLoss
+	27, // 7: pollard.v1.GetLostBlockResponse.debits:type_name -> pollard.v1.RecoveredDebit
+	28, // 8: pollard.v1.GetLostBlockResponse.debt_changes:type_name -> pollard.v1.DebtChange
+	32, // 9: pollard.v1.RecoveredDebit.kind:type_name -> pollard.v1.Kind
+	4,  // 10: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
+	6,  // 11: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
+	8,  // 12: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
+	9,  // 13: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
+	10, // 14: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
+	11, // 15: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
+	12, // 16: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
+	13, // 17: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
+	15, // 18: pollard.v1.AdminService.SetDeadNodeTimeout:input_type -> pollard.v1.SetDeadNodeTimeoutRequest
+	33, // 19: pollard.v1.AdminService.CreateAsset:input_type -> pollard.v1.CreateAssetRequest
+	16, // 20: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
+	17, // 21: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
+	18, // 22: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
+	20, // 23: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
+	22, // 24: pollard.v1.AdminService.RecoverCluster:input_type -> pollard.v1.RecoverClusterRequest
+	25, // 25: pollard.v1.AdminService.GetLostBlock:input_type -> pollard.v1.GetLostBlockRequest
+	29, // 26: pollard.v1.AdminService.ReopenShard:input_type -> pollard.v1.ReopenShardRequest
+	5,  // 27: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
+	7,  // 28: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
+	0,  // 29: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
+	0,  // 30: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
+	0,  // 31: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
+	1,  // 32: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
+	1,  // 33: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
+	14, // 34: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
+	0,  // 35: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
+	0,  // 36: pollard.v1.AdminService.CreateAsset:output_type -> pollard.v1.ChangeResponse
+	0,  // 37: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
+	0,  // 38: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
+	19, // 39: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
+	21, // 40: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
+	23, // 41: pollard.v1.AdminService.RecoverCluster:output_type -> pollard.v1.RecoverClusterResponse
+	26, // 42: pollard.v1.AdminService.GetLostBlock:output_type -> pollard.v1.GetLostBlockResponse
+	0,  // 43: pollard.v1.AdminService.ReopenShard:output_type -> pollard.v1.ChangeResponse
+	27, // [27:44] is the sub-list for method output_type
+	10, // [10:27] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_admin_proto_init() }
@@ -1561,13 +2020,14 @@ func file_pollard_v1_admin_proto_init() {
 		return
 	}
 	file_pollard_v1_asset_proto_init()
+	file_pollard_v1_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_admin_proto_rawDesc), len(file_pollard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

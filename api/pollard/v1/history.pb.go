@@ -638,6 +638,8 @@ type TransferEvent struct {
 	Cause *uint32 `protobuf:"varint,11,opt,name=cause,proto3,oneof" json:"cause,omitempty"`
 	// Set if an earlier KIND_ESCROW has debited transfer.from. A final transfer is then paid from this account.
 	EscrowAccount *uint64 `protobuf:"varint,12,opt,name=escrow_account,json=escrowAccount,proto3,oneof" json:"escrow_account,omitempty"`
+	// Set with KIND_LOST_BLOCKS, which no filter hides.
+	Loss          *LossEvent `protobuf:"bytes,30,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,67 @@ func (x *TransferEvent) GetEscrowAccount() uint64 {
 	return 0
 }
 
+func (x *TransferEvent) GetLoss() *LossEvent {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+// LossEvent says that the events of one shard from first_height on have changed, because the operator has discarded lost blocks. A
+// consumer that had read them before must remove what it has derived from them, and read them again.
+type LossEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FirstHeight   uint64                 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossEvent) Reset() {
+	*x = LossEvent{}
+	mi := &file_pollard_v1_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossEvent) ProtoMessage() {}
+
+func (x *LossEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossEvent.ProtoReflect.Descriptor instead.
+func (*LossEvent) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LossEvent) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LossEvent) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
 type FindHeightRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -765,7 +828,7 @@ type FindHeightRequest struct {
 
 func (x *FindHeightRequest) Reset() {
 	*x = FindHeightRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[7]
+	mi := &file_pollard_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +840,7 @@ func (x *FindHeightRequest) String() string {
 func (*FindHeightRequest) ProtoMessage() {}
 
 func (x *FindHeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[7]
+	mi := &file_pollard_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +853,7 @@ func (x *FindHeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHeightRequest.ProtoReflect.Descriptor instead.
 func (*FindHeightRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindHeightRequest) GetTime() *timestamppb.Timestamp {
@@ -813,7 +876,7 @@ type FindHeightResponse struct {
 
 func (x *FindHeightResponse) Reset() {
 	*x = FindHeightResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[8]
+	mi := &file_pollard_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +888,7 @@ func (x *FindHeightResponse) String() string {
 func (*FindHeightResponse) ProtoMessage() {}
 
 func (x *FindHeightResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[8]
+	mi := &file_pollard_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +901,7 @@ func (x *FindHeightResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHeightResponse.ProtoReflect.Descriptor instead.
 func (*FindHeightResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindHeightResponse) GetHeight() uint64 {
@@ -880,7 +943,7 @@ type ExportAccountsRequest struct {
 
 func (x *ExportAccountsRequest) Reset() {
 	*x = ExportAccountsRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[9]
+	mi := &file_pollard_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +955,7 @@ func (x *ExportAccountsRequest) String() string {
 func (*ExportAccountsRequest) ProtoMessage() {}
 
 func (x *ExportAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[9]
+	mi := &file_pollard_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +968,7 @@ func (x *ExportAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ExportAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportAccountsRequest) GetHeight() uint64 {
@@ -957,7 +1020,7 @@ type ExportAccountsResponse struct {
 
 func (x *ExportAccountsResponse) Reset() {
 	*x = ExportAccountsResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[10]
+	mi := &file_pollard_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1032,7 @@ func (x *ExportAccountsResponse) String() string {
 func (*ExportAccountsResponse) ProtoMessage() {}
 
 func (x *ExportAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[10]
+	mi := &file_pollard_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1045,7 @@ func (x *ExportAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ExportAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportAccountsResponse) GetHeight() uint64 {
@@ -1047,7 +1110,7 @@ type GetChainRequest struct {
 
 func (x *GetChainRequest) Reset() {
 	*x = GetChainRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[11]
+	mi := &file_pollard_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1122,7 @@ func (x *GetChainRequest) String() string {
 func (*GetChainRequest) ProtoMessage() {}
 
 func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[11]
+	mi := &file_pollard_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1135,7 @@ func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
 func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetChainRequest) GetHeight() uint64 {
@@ -1108,7 +1171,7 @@ type GetChainResponse struct {
 
 func (x *GetChainResponse) Reset() {
 	*x = GetChainResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[12]
+	mi := &file_pollard_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1183,7 @@ func (x *GetChainResponse) String() string {
 func (*GetChainResponse) ProtoMessage() {}
 
 func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[12]
+	mi := &file_pollard_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1196,7 @@ func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainResponse.ProtoReflect.Descriptor instead.
 func (*GetChainResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetChainResponse) GetChainId() string {
@@ -1189,7 +1252,7 @@ type ListRawBlocksRequest struct {
 
 func (x *ListRawBlocksRequest) Reset() {
 	*x = ListRawBlocksRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[13]
+	mi := &file_pollard_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1264,7 @@ func (x *ListRawBlocksRequest) String() string {
 func (*ListRawBlocksRequest) ProtoMessage() {}
 
 func (x *ListRawBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[13]
+	mi := &file_pollard_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1277,7 @@ func (x *ListRawBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRawBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListRawBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRawBlocksRequest) GetFromHeight() uint64 {
@@ -1240,7 +1303,7 @@ type ListRawBlocksResponse struct {
 
 func (x *ListRawBlocksResponse) Reset() {
 	*x = ListRawBlocksResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[14]
+	mi := &file_pollard_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1315,7 @@ func (x *ListRawBlocksResponse) String() string {
 func (*ListRawBlocksResponse) ProtoMessage() {}
 
 func (x *ListRawBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[14]
+	mi := &file_pollard_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1328,7 @@ func (x *ListRawBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRawBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListRawBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRawBlocksResponse) GetBlocks() []*RawBlock {
@@ -1290,7 +1353,7 @@ type RawBlock struct {
 
 func (x *RawBlock) Reset() {
 	*x = RawBlock{}
-	mi := &file_pollard_v1_history_proto_msgTypes[15]
+	mi := &file_pollard_v1_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1365,7 @@ func (x *RawBlock) String() string {
 func (*RawBlock) ProtoMessage() {}
 
 func (x *RawBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[15]
+	mi := &file_pollard_v1_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1378,7 @@ func (x *RawBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawBlock.ProtoReflect.Descriptor instead.
 func (*RawBlock) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{15}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RawBlock) GetEntry() []byte {
@@ -1365,7 +1428,7 @@ type GetTransferEvidenceRequest struct {
 
 func (x *GetTransferEvidenceRequest) Reset() {
 	*x = GetTransferEvidenceRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[16]
+	mi := &file_pollard_v1_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1440,7 @@ func (x *GetTransferEvidenceRequest) String() string {
 func (*GetTransferEvidenceRequest) ProtoMessage() {}
 
 func (x *GetTransferEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[16]
+	mi := &file_pollard_v1_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1453,7 @@ func (x *GetTransferEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{16}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetTransferEvidenceRequest) GetId() string {
@@ -1439,7 +1502,7 @@ type GetTransferEvidenceResponse struct {
 
 func (x *GetTransferEvidenceResponse) Reset() {
 	*x = GetTransferEvidenceResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[17]
+	mi := &file_pollard_v1_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1514,7 @@ func (x *GetTransferEvidenceResponse) String() string {
 func (*GetTransferEvidenceResponse) ProtoMessage() {}
 
 func (x *GetTransferEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[17]
+	mi := &file_pollard_v1_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1527,7 @@ func (x *GetTransferEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{17}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetTransferEvidenceResponse) GetEvidence() *Evidence {
@@ -1492,7 +1555,7 @@ type GetBalanceEvidenceRequest struct {
 
 func (x *GetBalanceEvidenceRequest) Reset() {
 	*x = GetBalanceEvidenceRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[18]
+	mi := &file_pollard_v1_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1567,7 @@ func (x *GetBalanceEvidenceRequest) String() string {
 func (*GetBalanceEvidenceRequest) ProtoMessage() {}
 
 func (x *GetBalanceEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[18]
+	mi := &file_pollard_v1_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1580,7 @@ func (x *GetBalanceEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{18}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetBalanceEvidenceRequest) GetAccount() uint64 {
@@ -1536,7 +1599,7 @@ type GetBalanceEvidenceResponse struct {
 
 func (x *GetBalanceEvidenceResponse) Reset() {
 	*x = GetBalanceEvidenceResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[19]
+	mi := &file_pollard_v1_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1611,7 @@ func (x *GetBalanceEvidenceResponse) String() string {
 func (*GetBalanceEvidenceResponse) ProtoMessage() {}
 
 func (x *GetBalanceEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[19]
+	mi := &file_pollard_v1_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1624,7 @@ func (x *GetBalanceEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{19}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBalanceEvidenceResponse) GetEvidence() *Evidence {
@@ -1584,7 +1647,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_pollard_v1_history_proto_msgTypes[20]
+	mi := &file_pollard_v1_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1659,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[20]
+	mi := &file_pollard_v1_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1672,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{20}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Evidence) GetData() []byte {
@@ -1705,7 +1768,7 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
-	"generation\"\xe9\x03\n" +
+	"generation\"\x94\x04\n" +
 	"\rTransferEvent\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
@@ -1719,10 +1782,14 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\faccount_code\x18\n" +
 	" \x01(\rH\x00R\vaccountCode\x88\x01\x01\x12\x19\n" +
 	"\x05cause\x18\v \x01(\rH\x01R\x05cause\x88\x01\x01\x12*\n" +
-	"\x0eescrow_account\x18\f \x01(\x04H\x02R\rescrowAccount\x88\x01\x01B\x0f\n" +
+	"\x0eescrow_account\x18\f \x01(\x04H\x02R\rescrowAccount\x88\x01\x01\x12)\n" +
+	"\x04loss\x18\x1e \x01(\v2\x15.pollard.v1.LossEventR\x04lossB\x0f\n" +
 	"\r_account_codeB\b\n" +
 	"\x06_causeB\x11\n" +
-	"\x0f_escrow_account\"C\n" +
+	"\x0f_escrow_account\"D\n" +
+	"\tLossEvent\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\"C\n" +
 	"\x11FindHeightRequest\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"b\n" +
 	"\x12FindHeightResponse\x12\x16\n" +
@@ -1811,7 +1878,7 @@ func file_pollard_v1_history_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_history_proto_rawDescData
 }
 
-var file_pollard_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_pollard_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_pollard_v1_history_proto_goTypes = []any{
 	(*ListEntriesRequest)(nil),          // 0: pollard.v1.ListEntriesRequest
 	(*ListEntriesResponse)(nil),         // 1: pollard.v1.ListEntriesResponse
@@ -1820,47 +1887,49 @@ var file_pollard_v1_history_proto_goTypes = []any{
 	(*WatchTransfersRequest)(nil),       // 4: pollard.v1.WatchTransfersRequest
 	(*WatchTransfersResponse)(nil),      // 5: pollard.v1.WatchTransfersResponse
 	(*TransferEvent)(nil),               // 6: pollard.v1.TransferEvent
-	(*FindHeightRequest)(nil),           // 7: pollard.v1.FindHeightRequest
-	(*FindHeightResponse)(nil),          // 8: pollard.v1.FindHeightResponse
-	(*ExportAccountsRequest)(nil),       // 9: pollard.v1.ExportAccountsRequest
-	(*ExportAccountsResponse)(nil),      // 10: pollard.v1.ExportAccountsResponse
-	(*GetChainRequest)(nil),             // 11: pollard.v1.GetChainRequest
-	(*GetChainResponse)(nil),            // 12: pollard.v1.GetChainResponse
-	(*ListRawBlocksRequest)(nil),        // 13: pollard.v1.ListRawBlocksRequest
-	(*ListRawBlocksResponse)(nil),       // 14: pollard.v1.ListRawBlocksResponse
-	(*RawBlock)(nil),                    // 15: pollard.v1.RawBlock
-	(*GetTransferEvidenceRequest)(nil),  // 16: pollard.v1.GetTransferEvidenceRequest
-	(*GetTransferEvidenceResponse)(nil), // 17: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceRequest)(nil),   // 18: pollard.v1.GetBalanceEvidenceRequest
-	(*GetBalanceEvidenceResponse)(nil),  // 19: pollard.v1.GetBalanceEvidenceResponse
-	(*Evidence)(nil),                    // 20: pollard.v1.Evidence
-	(*timestamppb.Timestamp)(nil),       // 21: google.protobuf.Timestamp
-	(Kind)(0),                           // 22: pollard.v1.Kind
-	(*Transfer)(nil),                    // 23: pollard.v1.Transfer
-	(Status)(0),                         // 24: pollard.v1.Status
-	(*LimitChange)(nil),                 // 25: pollard.v1.LimitChange
-	(*Account)(nil),                     // 26: pollard.v1.Account
+	(*LossEvent)(nil),                   // 7: pollard.v1.LossEvent
+	(*FindHeightRequest)(nil),           // 8: pollard.v1.FindHeightRequest
+	(*FindHeightResponse)(nil),          // 9: pollard.v1.FindHeightResponse
+	(*ExportAccountsRequest)(nil),       // 10: pollard.v1.ExportAccountsRequest
+	(*ExportAccountsResponse)(nil),      // 11: pollard.v1.ExportAccountsResponse
+	(*GetChainRequest)(nil),             // 12: pollard.v1.GetChainRequest
+	(*GetChainResponse)(nil),            // 13: pollard.v1.GetChainResponse
+	(*ListRawBlocksRequest)(nil),        // 14: pollard.v1.ListRawBlocksRequest
+	(*ListRawBlocksResponse)(nil),       // 15: pollard.v1.ListRawBlocksResponse
+	(*RawBlock)(nil),                    // 16: pollard.v1.RawBlock
+	(*GetTransferEvidenceRequest)(nil),  // 17: pollard.v1.GetTransferEvidenceRequest
+	(*GetTransferEvidenceResponse)(nil), // 18: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceRequest)(nil),   // 19: pollard.v1.GetBalanceEvidenceRequest
+	(*GetBalanceEvidenceResponse)(nil),  // 20: pollard.v1.GetBalanceEvidenceResponse
+	(*Evidence)(nil),                    // 21: pollard.v1.Evidence
+	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
+	(Kind)(0),                           // 23: pollard.v1.Kind
+	(*Transfer)(nil),                    // 24: pollard.v1.Transfer
+	(Status)(0),                         // 25: pollard.v1.Status
+	(*LimitChange)(nil),                 // 26: pollard.v1.LimitChange
+	(*Account)(nil),                     // 27: pollard.v1.Account
 }
 var file_pollard_v1_history_proto_depIdxs = []int32{
 	3,  // 0: pollard.v1.ListEntriesResponse.entries:type_name -> pollard.v1.Entry
 	2,  // 1: pollard.v1.ListEntriesResponse.summary:type_name -> pollard.v1.StatementSummary
-	21, // 2: pollard.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	22, // 3: pollard.v1.Entry.kind:type_name -> pollard.v1.Kind
+	22, // 2: pollard.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	23, // 3: pollard.v1.Entry.kind:type_name -> pollard.v1.Kind
 	6,  // 4: pollard.v1.WatchTransfersResponse.events:type_name -> pollard.v1.TransferEvent
-	21, // 5: pollard.v1.TransferEvent.time:type_name -> google.protobuf.Timestamp
-	23, // 6: pollard.v1.TransferEvent.transfer:type_name -> pollard.v1.Transfer
-	24, // 7: pollard.v1.TransferEvent.status:type_name -> pollard.v1.Status
-	25, // 8: pollard.v1.TransferEvent.limits:type_name -> pollard.v1.LimitChange
-	21, // 9: pollard.v1.FindHeightRequest.time:type_name -> google.protobuf.Timestamp
-	26, // 10: pollard.v1.ExportAccountsResponse.accounts:type_name -> pollard.v1.Account
-	15, // 11: pollard.v1.ListRawBlocksResponse.blocks:type_name -> pollard.v1.RawBlock
-	20, // 12: pollard.v1.GetTransferEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
-	20, // 13: pollard.v1.GetBalanceEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	22, // 5: pollard.v1.TransferEvent.time:type_name -> google.protobuf.Timestamp
+	24, // 6: pollard.v1.TransferEvent.transfer:type_name -> pollard.v1.Transfer
+	25, // 7: pollard.v1.TransferEvent.status:type_name -> pollard.v1.Status
+	26, // 8: pollard.v1.TransferEvent.limits:type_name -> pollard.v1.LimitChange
+	7,  // 9: pollard.v1.TransferEvent.loss:type_name -> pollard.v1.LossEvent
+	22, // 10: pollard.v1.FindHeightRequest.time:type_name -> google.protobuf.Timestamp
+	27, // 11: pollard.v1.ExportAccountsResponse.accounts:type_name -> pollard.v1.Account
+	16, // 12: pollard.v1.ListRawBlocksResponse.blocks:type_name -> pollard.v1.RawBlock
+	21, // 13: pollard.v1.GetTransferEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
+	21, // 14: pollard.v1.GetBalanceEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_history_proto_init() }
@@ -1873,17 +1942,17 @@ func file_pollard_v1_history_proto_init() {
 	file_pollard_v1_history_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[4].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[6].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[9].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[11].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[16].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[10].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[12].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[17].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_history_proto_rawDesc), len(file_pollard_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,32 +70,35 @@ const (
 	Kind_KIND_RETURN_ESCROW Kind = 19
 	// Makes the hold hold_id reserve amount from now on, beside what was captured. An increase faces the rules of a new hold.
 	Kind_KIND_ADJUST_HOLD Kind = 20
+	// Only the feed has this kind: see TransferEvent.loss.
+	Kind_KIND_LOST_BLOCKS Kind = 100
 )
 
 // Enum value maps for Kind.
 var (
 	Kind_name = map[int32]string{
-		0:  "KIND_TRANSFER",
-		1:  "KIND_SPLIT",
-		2:  "KIND_HOLD",
-		3:  "KIND_CAPTURE",
-		4:  "KIND_VOID",
-		5:  "KIND_EXPIRE_HOLD",
-		6:  "KIND_REFUND",
-		7:  "KIND_CANCEL",
-		8:  "KIND_FREEZE",
-		9:  "KIND_UNFREEZE",
-		10: "KIND_CREATE_ACCOUNT",
-		11: "KIND_SET_LIMITS",
-		12: "KIND_CLOSE_ACCOUNT",
-		13: "KIND_RESERVE_REFERENCE",
-		14: "KIND_SET_CODE",
-		15: "KIND_OVERFLOW",
-		16: "KIND_RELEASE_OVERFLOW",
-		17: "KIND_RETURN_OVERFLOW",
-		18: "KIND_ESCROW",
-		19: "KIND_RETURN_ESCROW",
-		20: "KIND_ADJUST_HOLD",
+		0:   "KIND_TRANSFER",
+		1:   "KIND_SPLIT",
+		2:   "KIND_HOLD",
+		3:   "KIND_CAPTURE",
+		4:   "KIND_VOID",
+		5:   "KIND_EXPIRE_HOLD",
+		6:   "KIND_REFUND",
+		7:   "KIND_CANCEL",
+		8:   "KIND_FREEZE",
+		9:   "KIND_UNFREEZE",
+		10:  "KIND_CREATE_ACCOUNT",
+		11:  "KIND_SET_LIMITS",
+		12:  "KIND_CLOSE_ACCOUNT",
+		13:  "KIND_RESERVE_REFERENCE",
+		14:  "KIND_SET_CODE",
+		15:  "KIND_OVERFLOW",
+		16:  "KIND_RELEASE_OVERFLOW",
+		17:  "KIND_RETURN_OVERFLOW",
+		18:  "KIND_ESCROW",
+		19:  "KIND_RETURN_ESCROW",
+		20:  "KIND_ADJUST_HOLD",
+		100: "KIND_LOST_BLOCKS",
 	}
 	Kind_value = map[string]int32{
 		"KIND_TRANSFER":          0,
@@ -119,6 +122,7 @@ var (
 		"KIND_ESCROW":            18,
 		"KIND_RETURN_ESCROW":     19,
 		"KIND_ADJUST_HOLD":       20,
+		"KIND_LOST_BLOCKS":       100,
 	}
 )
 
@@ -1613,7 +1617,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x14GetTransfersResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height*\xb1\x03\n" +
+	"\a_height*\xc7\x03\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1637,7 +1641,8 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x14KIND_RETURN_OVERFLOW\x10\x11\x12\x0f\n" +
 	"\vKIND_ESCROW\x10\x12\x12\x16\n" +
 	"\x12KIND_RETURN_ESCROW\x10\x13\x12\x14\n" +
-	"\x10KIND_ADJUST_HOLD\x10\x14*\xb4\x01\n" +
+	"\x10KIND_ADJUST_HOLD\x10\x14\x12\x14\n" +
+	"\x10KIND_LOST_BLOCKS\x10d*\xb4\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x1c\n" +

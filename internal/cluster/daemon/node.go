@@ -64,7 +64,7 @@ func (d *daemon) startNode() (*service, error) {
 	adminService.Changes = changes
 	adminService.Recovery = admin.RecoveryBackend{
 		ChainID: chain.ComputeChainID(d.Process.Genesis), GetKnownConfig: d.GetKnownConfig, RunRound: ledgerNode.RunRecoveryRound,
-		OpenLocation: openLocation, DrawRandom: d.loop.Random,
+		OpenLocation: openLocation, DrawRandom: d.loop.Random, Sources: ledgerNode.GetSubstitutionSources(),
 	}
 	ledger := backend.NewLedger(ledgerNode, ledgerNode.Ordering())
 	ledger.Imported = imported

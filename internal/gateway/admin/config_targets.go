@@ -41,6 +41,7 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest(), chain.IsSealed(config)),
 	}
 	states[deadNodeTimeoutTarget] = chain.GetDeadNodeTimeout(config).String()
+	states[blockLossesTarget] = fmt.Sprint(len(config.GetBlockLosses()), config.GetSuspendedShards())
 	var hosts []byte
 	for _, placement := range config.GetPlacements() {
 		hosts = fmt.Appendln(hosts, placement.GetReplicas(), placement.GetLearners())

@@ -14,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/placement"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/substitution"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
@@ -37,16 +38,21 @@ type RecoveryBackend struct {
 	RunRound       func(forcedrecovery.Round, func(forcedrecovery.Replies))
 	OpenLocation   func(location string) (objectstore.Store, error)
 	DrawRandom     func() uint64
+	Sources        substitution.Sources
 }
 
 // RecoverCluster implements pollard.v1.AdminService.
 func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.RecoverClusterRequest) (*pollardv1.RecoverClusterResponse, error) {
 	names, known := request.GetLost(), s.Recovery.GetKnownConfig()
-	if len(names) == 0 || len(names) > chain.MaxOrderers+chain.MaxNodes {
+	discardsBlocks, response := request.GetDiscardLostBlocks(), new(pollardv1.RecoverClusterResponse)
+	if len(names) == 0 && !discardsBlocks || len(names) > chain.MaxOrderers+chain.MaxNodes {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "lost has %d names, expected 1 to %d", len(names), chain.MaxOrderers+chain.MaxNodes)
 	}
 	if err := version.RequireActive(s.findActiveVersion(ctx, known), version.V5, "a recovery"); err != nil {
 		return nil, err
+	}
+	if len(names) == 0 {
+		return response, s.discardLostBlocks(ctx, nil, func() error { return nil }, response)
 	}
 	survey, err := forcedrecovery.TakeSurvey(ctx, func(ctx context.Context, round forcedrecovery.Round) (forcedrecovery.Replies, error) {
 		return rpc.AwaitValue(ctx, func(done func(forcedrecovery.Replies)) { s.Recovery.RunRound(round, done) })
@@ -60,16 +66,24 @@ func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.Recover
 			return nil, err
 		}
 	}
-	if err := s.checkTipsSurvive(ctx, survey.ListLost()); err != nil {
-		return nil, convertRecoveryError(ctx, err)
+	if !discardsBlocks {
+		if err := s.checkTipsSurvive(ctx, survey.ListLost()); err != nil {
+			return nil, convertRecoveryError(ctx, err)
+		}
 	}
-	response := new(pollardv1.RecoverClusterResponse)
-	if survey.HasLeader() {
-		err = s.markLost(ctx, survey.OmitReplacedNodes(names), survey.GetConfig())
+	retire := func() error { return s.markLost(ctx, survey.OmitReplacedNodes(names), survey.GetConfig()) }
+	if !survey.HasLeader() {
+		retire = func() error { return nil }
+		if err := convertRecoveryError(ctx, s.forceRecovery(ctx, survey, response)); err != nil || len(response.GetMissingReplacements()) > 0 {
+			return response, err
+		}
+	}
+	if discardsBlocks {
+		err = s.discardLostBlocks(ctx, survey.ListLost(), retire, response)
 	} else {
-		err = convertRecoveryError(ctx, s.forceRecovery(ctx, survey, response))
+		err = retire()
 	}
-	if err != nil || len(response.GetMissingReplacements()) > 0 {
+	if err != nil || response.GetWaitingFor() != "" {
 		return response, err
 	}
 	view := s.chain.View()
@@ -120,7 +134,7 @@ func (s *Service) checkTipsSurvive(ctx context.Context, lostNames []string) erro
 	}
 	progress, _ := s.readLocationProgress(ctx, view.Config) // The reports have what the nodes last read there.
 	if err := placement.CheckTipsSurvive(view, lostNames, reports, progress.UploadedHeight); err != nil {
-		return fmt.Errorf("%w: if no copy is still catching up, %s", err, forcedrecovery.RestoreAdvice)
+		return fmt.Errorf("%w: if no copy is still catching up, %s, or add --discard-lost-blocks", err, forcedrecovery.RestoreAdvice)
 	}
 	return nil
 }

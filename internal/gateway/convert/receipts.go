@@ -100,6 +100,8 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 				"that this one must follow", answer.Account)
 		}
 		return linkedRefusalMessage
+	case receipt.RefusalPartlyLost:
+		return fmt.Sprintf("id %s has run in a block that is lost, and never runs again: its trace shows the credits that have survived", key.ID)
 	case receipt.RefusalNUL:
 		return "reference has the character NUL, which is not allowed"
 	case receipt.RefusalOverloaded:
@@ -109,7 +111,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	case receipt.RefusalDiskFull:
 		return "the shard's disks are nearly full"
 	case receipt.RefusalUnavailable:
-		return "the shard has no leader or cannot read its disk or the history location, the orderers have no majority, " +
+		return "the shard has no leader, is suspended or cannot read its disk or the history location, the orderers have no majority, " +
 			"the payer's earlier debits or a linked transfer were not ordered in time, or the outcome depends on an expiry while their clocks are behind ledger time"
 	default:
 		return fmt.Sprintf("shard %d refused the operation as %s", answer.Shard, answer.Refusal)

@@ -78,6 +78,8 @@ func newMissingPathError(refusal wire.EvidenceRefusal, key block.Key, payee uint
 	case wire.EvidenceRefusal_EVIDENCE_REFUSAL_OLD_FORMAT:
 		return connect.Errorf(connect.CodeFailedPrecondition,
 			"%s is in a block of an earlier format, whose evidence cannot hide other accounts from payee %d; allCredits (--all-credits) gives the payer's", subject, payee)
+	case wire.EvidenceRefusal_EVIDENCE_REFUSAL_LOST_BLOCK:
+		return connect.Errorf(connect.CodeFailedPrecondition, "%s is in a block that is lost, and no proof covers its substitute", subject)
 	default:
 		return connect.Errorf(connect.CodeNotFound, "%s is not ordered at or below height %d", subject, anchor)
 	}

@@ -158,6 +158,7 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 		list.events[index] = event
 		list.weight += operation.GetEventWeight()
 	}
+	list.prependLossEvent(entry, body)
 	return list
 }
 

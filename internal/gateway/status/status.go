@@ -119,6 +119,9 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 			AccountCount: tip.CountAccounts(), TotalMoney: tip.TotalMoney, TotalDebt: tip.TotalDebt, InboxLag: tip.InboxEnd - tip.InboxCursor,
 			UnorderedBlocks: reportsByShard[index][tip.Leader].GetUnorderedBlocks(),
 		}
+		if chain.IsSuspended(s.view.Config, block.ShardID(index)) {
+			s.addProblem("shard %d has lost blocks, and accepts no payment until 'pollard cluster reopen-shard %[1]d'", index)
+		}
 		var relay *wire.ReplicaReport
 		for _, name := range chain.ListHosts(s.view.Config, block.ShardID(index)) {
 			replica := &pollardv1.ReplicaStatus{Node: name, State: stateUnreachable, Learner: !chain.IsReplica(s.view.Config, block.ShardID(index), name)}

@@ -62,5 +62,8 @@ func (b *DecodedBlock) Replay(chainState *chain.State) error {
 	if config := b.Record.GetConfig(); config != nil {
 		chainState.Config = config
 	}
+	if b.Body.Substitute != nil {
+		return chainState.ReplaySubstitute(&b.Entry, b.Body, b.outbox)
+	}
 	return chainState.ReplayBlock(&b.Entry, b.outbox)
 }

@@ -25,6 +25,10 @@ type Body struct {
 	LateDebits LateDebitsByKind
 	// Rules, if not nil, replace those of the state before anything else runs. They weigh 1, and need Format5.
 	Rules *LimitRules
+	// ResumedHeight is Loss.FirstHeight in the first block after a substitute, and otherwise 0. It weighs 1.
+	ResumedHeight Height
+	// Substitute is nil unless the body stands for a lost one.
+	Substitute *Substitute
 }
 
 // ComputeDebtLimit returns each shard's limit on debt. Debt adds to the positive balances, and with this
@@ -43,6 +47,9 @@ type ConsumedSegment struct {
 func (b *Body) Weight() int {
 	weight := 0
 	if b.Rules != nil {
+		weight++
+	}
+	if b.ResumedHeight != 0 {
 		weight++
 	}
 	for index := range b.Operations {
@@ -99,6 +106,7 @@ const (
 	// limitRulesTag is that of the header's section too.
 	limitRulesTag        = 2
 	monthlyLateDebitsTag = 3
+	resumedHeightTag     = 4
 )
 
 func (b *Body) appendSections(buffer []byte) []byte {
@@ -113,6 +121,9 @@ func (b *Body) appendSections(buffer []byte) []byte {
 	}
 	if monthly := b.LateDebits[MonthlyDebitLimit]; len(monthly) > 0 {
 		buffer = monthly.appendEncoding(append(buffer, monthlyLateDebitsTag))
+	}
+	if b.ResumedHeight != 0 {
+		buffer = appendUvarints(append(buffer, resumedHeightTag), uint64(b.ResumedHeight))
 	}
 	return buffer
 }
@@ -131,6 +142,10 @@ func (b *Body) readSections(reader *codec.Reader, size int) {
 			b.LateDebits[MonthlyDebitLimit] = readLateDebits(reader)
 		case tag == dailyLateDebitsTag:
 			b.LateDebits[DailyDebitLimit] = readLateDebits(reader)
+		case tag == resumedHeightTag:
+			if b.ResumedHeight = Height(reader.ReadUvarint()); b.ResumedHeight == 0 {
+				reader.Failf("the resumed height is 0")
+			}
 		case tag == limitRulesTag:
 			if b.Rules = ReadLimitRules(reader); b.Rules == nil {
 				reader.Failf("the limit rules are empty")
@@ -142,13 +157,19 @@ func (b *Body) readSections(reader *codec.Reader, size int) {
 	}
 }
 
-// HashBody returns the value of Header.BodyHash for an encoded body.
-func HashBody(encoded []byte) Hash { return sha256.Sum256(encoded) }
+// HashBody returns the value of Header.BodyHash for an encoded body. A substitute only states it, so nothing that
+// this hash admits is proven unless IsSubstitute is false.
+func HashBody(encoded []byte) Hash {
+	if IsSubstitute(encoded) {
+		return Hash(encoded[1:])
+	}
+	return sha256.Sum256(encoded)
+}
 
 // PeekBody decodes only the fields before Operations.
 func PeekBody(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
-	body := readBodyPrefix(reader)
+	body := readBodyPrefix(reader, encoded)
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode block body: %w", err)
 	}
@@ -171,7 +192,7 @@ type BodyDecoder struct {
 // Decode is DecodeBody with a result that is valid until the next call.
 func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
-	body := readBodyPrefix(reader)
+	body := readBodyPrefix(reader, encoded)
 	d.details.reset()
 	d.operations = resizeSlice(d.operations, readOperationCount(reader))
 	d.spans = slices.Grow(d.spans[:0], len(d.operations))
@@ -214,6 +235,7 @@ func needsFormat5(operation Operation) bool {
 }
 
 func (b *Body) appendPrefix(buffer []byte) []byte {
+	buffer = b.Substitute.appendEncoding(buffer)
 	buffer = appendUvarints(append(buffer, b.Format.getVersion()), uint64(b.Shard), uint64(b.Epoch), uint64(b.Number), uint64(b.Timestamp))
 	if b.Format.IsSalted() {
 		buffer = append(buffer, b.Salt[:]...)
@@ -224,13 +246,14 @@ func (b *Body) appendPrefix(buffer []byte) []byte {
 	return buffer
 }
 
-func readBodyPrefix(reader *codec.Reader) *Body {
+func readBodyPrefix(reader *codec.Reader, encoded []byte) *Body {
 	body := &Body{
-		Format:    readFormat(reader),
-		Shard:     readShard(reader),
-		Epoch:     Epoch(reader.ReadUvarint()),
-		Number:    Number(reader.ReadUvarint()),
-		Timestamp: Timestamp(reader.ReadUvarint()),
+		Substitute: readSubstitute(reader, encoded),
+		Format:     readFormat(reader),
+		Shard:      readShard(reader),
+		Epoch:      Epoch(reader.ReadUvarint()),
+		Number:     Number(reader.ReadUvarint()),
+		Timestamp:  Timestamp(reader.ReadUvarint()),
 	}
 	if body.Format.IsSalted() {
 		if reader.ReadFixed(body.Salt[:]); body.Salt == (Salt{}) {

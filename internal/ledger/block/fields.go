@@ -48,6 +48,8 @@ type ResolvedFields struct {
 	Shortfall uint64
 	// IsForced marks the credit of a forced payment, to which no incoming limit applies.
 	IsForced bool
+	// IsRecovered marks an operation of a substitute.
+	IsRecovered bool
 	EscrowTerms
 }
 
@@ -142,6 +144,10 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 29, name: "closed_payee", limit: math.MaxUint64, kinds: remoteKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.ClosedPayee },
+	},
+	{
+		tag: 110, name: "recovered", kinds: allKinds, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.IsRecovered },
 	},
 	// The remaining rows are those of RemoteMember and EscrowTerms.
 	{

@@ -278,7 +278,7 @@ func (o *Operation) NewCredit(to AccountID, amount uint64) Credit {
 			added.TargetID = details.Target.ID
 		}
 		if added.HasRefunder = details.Refunder != 0; to == details.Refunder {
-			added.RefundableAmount = o.Amount
+			added.RefundableAmount = cmp.Or(details.Resolved.PaidAmount, o.Amount) // See AppendRecovered.
 		}
 		credit.SetDetails(added)
 	}

@@ -28,10 +28,11 @@ func (t PaymentTotals) Subtract(other PaymentTotals) PaymentTotals {
 	return t.Add(PaymentTotals{Paid: -other.Paid, Refunded: -other.Refunded, Diverted: -other.Diverted})
 }
 
-// OmitUnrefundable leaves out the diverted amount of a credit that is not refundable, which the ID index does not sum.
+// OmitUnrefundable leaves out what the ID index does not sum: the diverted amount of a credit that is not refundable, and the
+// refunds of a payment that is lost.
 func (t PaymentTotals) OmitUnrefundable() PaymentTotals {
 	if t.Paid == 0 {
-		t.Diverted = 0
+		t.Diverted, t.Refunded = 0, 0
 	}
 	return t
 }
@@ -43,7 +44,8 @@ func (r *Resolved) GetRefundTotals() PaymentTotals {
 
 // SetRefundTotals is the inverse of GetRefundTotals. It applies OmitUnrefundable.
 func (r *Resolved) SetRefundTotals(totals PaymentTotals) {
-	r.PaidAmount, r.RefundedAmount, r.DivertedAmount = totals.Paid, totals.Refunded, totals.OmitUnrefundable().Diverted
+	totals = totals.OmitUnrefundable()
+	r.PaidAmount, r.RefundedAmount, r.DivertedAmount = totals.Paid, totals.Refunded, totals.Diverted
 }
 
 // GetRefundedPayment returns the payment that a refund names.

@@ -70,13 +70,15 @@ const (
 	RefusalUnavailable
 	// RefusalNUL means that the reference of a new operation has a NUL. It needs cluster version 5.
 	RefusalNUL
+	// RefusalPartlyLost means that the operation has run in a lost block, and that only some of its credits may have survived.
+	RefusalPartlyLost
 	// RefusalCount is the number of values.
 	RefusalCount
 )
 
 var refusalNames = [RefusalCount]string{
 	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "permission_denied", "account_closed",
-	"linked_operation_failed", "", "overloaded", "inbox_full", "disk_full", "unavailable", "invalid",
+	"linked_operation_failed", "", "overloaded", "inbox_full", "disk_full", "unavailable", "invalid", "partly_lost",
 }
 
 func (r Refusal) String() string { return refusalNames[r] }
@@ -99,7 +101,7 @@ type Receipt struct {
 	// IsEscrow means that the operation has only moved its amount to the escrow account Account, whose shard decides the outcome.
 	// A node gives its callers such a receipt only with StatusUnknown.
 	IsEscrow bool
-	// HasAmount is set for a successful transfer with UpTo, which has paid Amount.
+	// HasAmount is set for a successful transfer with UpTo, which has paid Amount. A recovered transfer may be one.
 	HasAmount bool
 	Shard     block.ShardID
 	// Epoch and Number identify the block, for a pending or ordered status.
@@ -131,7 +133,7 @@ func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoc
 		pending.Account = executed.GetDetails().Resolved.Account
 	} else if executed.GetStage() == block.StageEscrow {
 		pending.IsEscrow, pending.Account = true, executed.Details.EscrowAccount
-	} else if details := executed.Details; details != nil && details.UpTo {
+	} else if details := executed.Details; details != nil && (details.UpTo || executed.IsRecovered() && executed.Kind == block.KindTransfer) {
 		pending.HasAmount, pending.Amount, pending.AsOfHeight = true, executed.GetPaidAmount(), details.Resolved.AsOfHeight
 	}
 	return pending

@@ -27,6 +27,8 @@ type Builder struct {
 	weight     int
 	// adoptedRules is the Rules of the open block's body.
 	adoptedRules *block.LimitRules
+	// resumedHeight is the ResumedHeight of the open block's body.
+	resumedHeight block.Height
 	// paymentCounts has the open block's number of payments to each shard.
 	paymentCounts []int
 	// lateDebits has what LoadLateDebits has loaded for the open block. The state has the part that the block uses.
@@ -87,6 +89,9 @@ func (b *Builder) OpenBlock(now block.Timestamp) {
 	if b.settings.Format >= block.Format5 && !b.HasRules(b.settings.Rules) {
 		b.adoptedRules = b.settings.Rules
 		b.state.adoptRules(b.adoptedRules)
+		b.addWeight(1)
+	}
+	if b.resumedHeight, b.state.lostHeight = b.state.lostHeight, 0; b.resumedHeight != 0 {
 		b.addWeight(1)
 	}
 }
@@ -296,6 +301,7 @@ func (b *Builder) CloseBlock() *ClosedBlock {
 		Format: b.state.settings.Format, DebtLimit: b.state.settings.DebtLimit,
 		Shard: b.state.shard, Epoch: b.epoch, Number: b.closedNumber + 1, Timestamp: b.state.timestamp,
 		Operations: slices.Clone(b.operations), Segments: b.segments, LateDebits: b.state.lateDebits, Rules: b.adoptedRules,
+		ResumedHeight: b.resumedHeight,
 	}
 	body.DeriveSalt(b.state.saltKey)
 	b.isOpen, b.operations, b.segments, b.weight, b.adoptedRules = false, b.operations[:0], nil, 0, nil
@@ -318,6 +324,9 @@ func (b *Builder) AdoptBlock(header *block.Header, encodedBody []byte) (*SealedB
 }
 
 func (b *Builder) replayBlock(header *block.Header, encodedBody []byte, needsWitness bool) (*SealedBlock, error) {
+	if block.IsSubstitute(encodedBody) {
+		return nil, fmt.Errorf("block %d of shard %d is a substitute, which has no header of its own", header.Number, header.Shard)
+	}
 	closed, err := b.executeBody(new(block.BodyDecoder), encodedBody)
 	if err != nil {
 		return nil, err

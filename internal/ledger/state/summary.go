@@ -85,6 +85,8 @@ type summary struct {
 	timestamp   block.Timestamp
 	// lastCounterSerial is the greatest element of any CounterSerials.
 	lastCounterSerial uint64
+	// lostHeight is the result of GetLostHeight.
+	lostHeight block.Height
 	// rules are those of the last block that had any. hasRules is set with them, and while they are being decoded.
 	rules    *block.LimitRules
 	hasRules bool
@@ -125,12 +127,13 @@ const (
 	counterSerialWord
 	upperRangeCountWord
 	hasRulesWord
+	lostHeightWord
 	summaryWordCount
 )
 
 // appendLongRecord appends nothing if every word is 0, as in each state before Format5.
 func (s *summary) appendLongRecord(buffer []byte) []byte {
-	words := [summaryWordCount]uint64{upperRangeCountWord: uint64(len(s.upperRanges))}
+	words := [summaryWordCount]uint64{upperRangeCountWord: uint64(len(s.upperRanges)), lostHeightWord: uint64(s.lostHeight)}
 	if s.extensionCount == 0 {
 		words[totalDebtWord] = s.totalDebt
 	}
@@ -153,7 +156,7 @@ func (s *summary) decodeLongRecord(long []byte) error {
 	if s.extensionCount == 0 {
 		s.totalDebt = words[totalDebtWord]
 	}
-	s.lastCounterSerial, s.hasRules = words[counterSerialWord], words[hasRulesWord] != 0
+	s.lastCounterSerial, s.hasRules, s.lostHeight = words[counterSerialWord], words[hasRulesWord] != 0, block.Height(words[lostHeightWord])
 	s.upperRanges = make([]upperRange, min(words[upperRangeCountWord], block.MaxAssetCount))
 	if s.totalDebt > block.MaxAmount || !bytes.Equal(s.appendLongRecord(nil), long) {
 		return fmt.Errorf("the summary's long record %x is not canonical, or its total debt is out of range", long)

@@ -41,6 +41,12 @@ func (s *State) ApplyBody(body *block.Body, visit func(index uint64, stored Shor
 }
 
 func (s *State) replayBody(body *block.Body) error {
+	if body.Substitute != nil {
+		return s.replaySubstitute(body)
+	}
+	if err := s.resumeAfterLoss(body.ResumedHeight); err != nil {
+		return err
+	}
 	weight := body.Weight()
 	switch {
 	case body.Shard != s.shard:

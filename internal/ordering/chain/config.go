@@ -71,7 +71,7 @@ func (v *View) ValidateConfigChange(next *wire.Config) error {
 	if err := cmp.Or(checkRevocationsKept(v.Config, next), checkEnrollmentChange(v.Config, next), checkGenerationsKept(v.Config, next), checkSealKept(v.Config, next), checkLossesKept(v.Config, next), checkAssetsKept(v.Config, next), checkLimitRulesChange(v.Config, next), v.checkHistoryChange(next), checkActiveVersionKept(v.Config, next)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if err := v.checkShardRepairs(next); err != nil {
+	if err := cmp.Or(v.checkShardRepairs(next), v.checkBlockLosses(next)); err != nil {
 		return err
 	}
 	for shard, placement := range next.GetPlacements() {

@@ -54,8 +54,9 @@ func (v *View) checkShardRepairs(next *wire.Config) error {
 
 // setConfig enters next, which follows the view's configuration, and ends the epochs that its change ends.
 func (v *View) setConfig(next *wire.Config) {
-	tips, previousGeneration := v.getRepairedTips(next), v.Generation()
+	tips, previousGeneration, previous := v.getRepairedTips(next), v.Generation(), v.Config
 	v.Config = next
+	v.applyBlockLosses(previous)
 	for shard := range v.Shards {
 		if generation := v.Generation(); generation != previousGeneration {
 			v.startVacantEpoch(block.ShardID(shard), generation.FirstEpoch())

@@ -4,6 +4,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -48,10 +49,19 @@ func Await[T any](ctx context.Context, start func(done func(T, error))) (T, erro
 	}
 }
 
-// WrapUnavailable returns an error with the code "unavailable" that wraps err, or nil if err is nil.
+// PermanentError is a failure of protocol code that a repetition of the call would have too.
+type PermanentError string
+
+func (e PermanentError) Error() string { return string(e) }
+
+// WrapUnavailable returns an error with the code "unavailable" that wraps err, or nil if err is nil. A PermanentError gets
+// "failed_precondition".
 func WrapUnavailable(err error) error {
 	if err == nil {
 		return nil
+	}
+	if _, isPermanent := errors.AsType[PermanentError](err); isPermanent {
+		return connect.NewError(connect.CodeFailedPrecondition, err.Error()).WithCause(err)
 	}
 	return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 }

@@ -307,9 +307,13 @@ type Config struct {
 	// The silence after which a node counts as dead. Read it with chain.GetDeadNodeTimeout. Set only from cluster version 5 on.
 	DeadNodeTimeoutMicros *uint64 `protobuf:"varint,140,opt,name=dead_node_timeout_micros,json=deadNodeTimeoutMicros,proto3,oneof" json:"dead_node_timeout_micros,omitempty"`
 	// Set only from cluster version 5 on.
-	LastRepairs   *ShardRepairs `protobuf:"bytes,141,opt,name=last_repairs,json=lastRepairs,proto3" json:"last_repairs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRepairs *ShardRepairs `protobuf:"bytes,141,opt,name=last_repairs,json=lastRepairs,proto3" json:"last_repairs,omitempty"`
+	// Oldest first. It only grows. Set only from cluster version 5 on.
+	BlockLosses []*BlockLoss `protobuf:"bytes,180,rep,name=block_losses,json=blockLosses,proto3" json:"block_losses,omitempty"`
+	// The shards that accept no payment, because the operator has not reopened them since a loss.
+	SuspendedShards []uint32 `protobuf:"varint,181,rep,packed,name=suspended_shards,json=suspendedShards,proto3" json:"suspended_shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -573,6 +577,116 @@ func (x *Config) GetLastRepairs() *ShardRepairs {
 	return nil
 }
 
+func (x *Config) GetBlockLosses() []*BlockLoss {
+	if x != nil {
+		return x.BlockLosses
+	}
+	return nil
+}
+
+func (x *Config) GetSuspendedShards() []uint32 {
+	if x != nil {
+		return x.SuspendedShards
+	}
+	return nil
+}
+
+// BlockLoss records consecutive blocks of one shard that have substitutes. A later loss may include them.
+type BlockLoss struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FirstNumber uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	LastNumber  uint64                 `protobuf:"varint,3,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	// The height of the first block that any shard has lost in the same recovery.
+	FirstHeight uint64 `protobuf:"varint,4,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	// The root after the last substitute.
+	StateRoot []byte `protobuf:"bytes,5,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	// The shard's totals before the first substitute and after the last one, as block.ReadShardAssets reads them.
+	FirstAssets   []byte `protobuf:"bytes,6,opt,name=first_assets,json=firstAssets,proto3" json:"first_assets,omitempty"`
+	Assets        []byte `protobuf:"bytes,7,opt,name=assets,proto3" json:"assets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockLoss) Reset() {
+	*x = BlockLoss{}
+	mi := &file_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockLoss) ProtoMessage() {}
+
+func (x *BlockLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockLoss.ProtoReflect.Descriptor instead.
+func (*BlockLoss) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BlockLoss) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *BlockLoss) GetStateRoot() []byte {
+	if x != nil {
+		return x.StateRoot
+	}
+	return nil
+}
+
+func (x *BlockLoss) GetFirstAssets() []byte {
+	if x != nil {
+		return x.FirstAssets
+	}
+	return nil
+}
+
+func (x *BlockLoss) GetAssets() []byte {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
 // ShardRepairs records a change that has replaced the replicas of shards without a majority, and has ended their epochs.
 type ShardRepairs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -586,7 +700,7 @@ type ShardRepairs struct {
 
 func (x *ShardRepairs) Reset() {
 	*x = ShardRepairs{}
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +712,7 @@ func (x *ShardRepairs) String() string {
 func (*ShardRepairs) ProtoMessage() {}
 
 func (x *ShardRepairs) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +725,7 @@ func (x *ShardRepairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRepairs.ProtoReflect.Descriptor instead.
 func (*ShardRepairs) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{3}
+	return file_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardRepairs) GetConfigVersion() uint64 {
@@ -639,7 +753,7 @@ type AssetConfig struct {
 
 func (x *AssetConfig) Reset() {
 	*x = AssetConfig{}
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +765,7 @@ func (x *AssetConfig) String() string {
 func (*AssetConfig) ProtoMessage() {}
 
 func (x *AssetConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +778,7 @@ func (x *AssetConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetConfig.ProtoReflect.Descriptor instead.
 func (*AssetConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{4}
+	return file_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AssetConfig) GetCode() string {
@@ -694,7 +808,7 @@ type NoOpCall struct {
 
 func (x *NoOpCall) Reset() {
 	*x = NoOpCall{}
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +820,7 @@ func (x *NoOpCall) String() string {
 func (*NoOpCall) ProtoMessage() {}
 
 func (x *NoOpCall) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +833,7 @@ func (x *NoOpCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoOpCall.ProtoReflect.Descriptor instead.
 func (*NoOpCall) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{5}
+	return file_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NoOpCall) GetConfigVersion() uint64 {
@@ -758,7 +872,7 @@ type CertificateRevocation struct {
 
 func (x *CertificateRevocation) Reset() {
 	*x = CertificateRevocation{}
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +884,7 @@ func (x *CertificateRevocation) String() string {
 func (*CertificateRevocation) ProtoMessage() {}
 
 func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +897,7 @@ func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
 func (*CertificateRevocation) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{6}
+	return file_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CertificateRevocation) GetName() string {
@@ -824,7 +938,7 @@ type OrdererConfig struct {
 
 func (x *OrdererConfig) Reset() {
 	*x = OrdererConfig{}
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +950,7 @@ func (x *OrdererConfig) String() string {
 func (*OrdererConfig) ProtoMessage() {}
 
 func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +963,7 @@ func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererConfig.ProtoReflect.Descriptor instead.
 func (*OrdererConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{7}
+	return file_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OrdererConfig) GetName() string {
@@ -907,7 +1021,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1033,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1046,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{8}
+	return file_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeConfig) GetName() string {
@@ -1006,7 +1120,7 @@ type ProverConfig struct {
 
 func (x *ProverConfig) Reset() {
 	*x = ProverConfig{}
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1132,7 @@ func (x *ProverConfig) String() string {
 func (*ProverConfig) ProtoMessage() {}
 
 func (x *ProverConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1145,7 @@ func (x *ProverConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverConfig.ProtoReflect.Descriptor instead.
 func (*ProverConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{9}
+	return file_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProverConfig) GetName() string {
@@ -1108,7 +1222,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1234,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1247,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Placement) GetReplicas() []string {
@@ -1205,7 +1319,7 @@ type TokenConfig struct {
 
 func (x *TokenConfig) Reset() {
 	*x = TokenConfig{}
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1331,7 @@ func (x *TokenConfig) String() string {
 func (*TokenConfig) ProtoMessage() {}
 
 func (x *TokenConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1344,7 @@ func (x *TokenConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenConfig.ProtoReflect.Descriptor instead.
 func (*TokenConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{11}
+	return file_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TokenConfig) GetName() string {
@@ -1286,7 +1400,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1412,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1425,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{12}
+	return file_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1341,7 +1455,7 @@ type ClockRecord struct {
 
 func (x *ClockRecord) Reset() {
 	*x = ClockRecord{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1467,7 @@ func (x *ClockRecord) String() string {
 func (*ClockRecord) ProtoMessage() {}
 
 func (x *ClockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1480,7 @@ func (x *ClockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
 func (*ClockRecord) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClockRecord) GetTimestamp() uint64 {
@@ -1399,7 +1513,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1525,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1538,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1511,7 +1625,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1637,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1650,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{15}
+	return file_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForcedRecovery) GetLostNames() []string {
@@ -1569,7 +1683,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1695,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1708,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{16}
+	return file_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1644,7 +1758,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1770,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1783,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{17}
+	return file_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1699,7 +1813,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1825,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1838,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{18}
+	return file_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1760,7 +1874,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[19]
+	mi := &file_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1886,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[19]
+	mi := &file_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1899,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{19}
+	return file_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -1823,7 +1937,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x9f\x0e\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x88\x0f\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1861,11 +1975,23 @@ const file_chain_proto_rawDesc = "" +
 	"limitRules\x12%\n" +
 	"\x0elimit_requests\x18y \x03(\fR\rlimitRequests\x12=\n" +
 	"\x18dead_node_timeout_micros\x18\x8c\x01 \x01(\x04H\x00R\x15deadNodeTimeoutMicros\x88\x01\x01\x12>\n" +
-	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x1aC\n" +
+	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x12;\n" +
+	"\fblock_losses\x18\xb4\x01 \x03(\v2\x17.pollard.wire.BlockLossR\vblockLosses\x12*\n" +
+	"\x10suspended_shards\x18\xb5\x01 \x03(\rR\x0fsuspendedShards\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1b\n" +
-	"\x19_dead_node_timeout_micros\"\xc1\x01\n" +
+	"\x19_dead_node_timeout_micros\"\xe2\x01\n" +
+	"\tBlockLoss\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x1f\n" +
+	"\vlast_number\x18\x03 \x01(\x04R\n" +
+	"lastNumber\x12!\n" +
+	"\ffirst_height\x18\x04 \x01(\x04R\vfirstHeight\x12\x1d\n" +
+	"\n" +
+	"state_root\x18\x05 \x01(\fR\tstateRoot\x12!\n" +
+	"\ffirst_assets\x18\x06 \x01(\fR\vfirstAssets\x12\x16\n" +
+	"\x06assets\x18\a \x01(\fR\x06assets\"\xc1\x01\n" +
 	"\fShardRepairs\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12K\n" +
 	"\vtip_numbers\x18\x02 \x03(\v2*.pollard.wire.ShardRepairs.TipNumbersEntryR\n" +
@@ -1982,66 +2108,68 @@ func file_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_chain_proto_goTypes = []any{
 	(Presence)(0),                 // 0: pollard.wire.Presence
 	(*Genesis)(nil),               // 1: pollard.wire.Genesis
 	(*GenesisShard)(nil),          // 2: pollard.wire.GenesisShard
 	(*Config)(nil),                // 3: pollard.wire.Config
-	(*ShardRepairs)(nil),          // 4: pollard.wire.ShardRepairs
-	(*AssetConfig)(nil),           // 5: pollard.wire.AssetConfig
-	(*NoOpCall)(nil),              // 6: pollard.wire.NoOpCall
-	(*CertificateRevocation)(nil), // 7: pollard.wire.CertificateRevocation
-	(*OrdererConfig)(nil),         // 8: pollard.wire.OrdererConfig
-	(*NodeConfig)(nil),            // 9: pollard.wire.NodeConfig
-	(*ProverConfig)(nil),          // 10: pollard.wire.ProverConfig
-	(*Placement)(nil),             // 11: pollard.wire.Placement
-	(*TokenConfig)(nil),           // 12: pollard.wire.TokenConfig
-	(*AccountRange)(nil),          // 13: pollard.wire.AccountRange
-	(*ClockRecord)(nil),           // 14: pollard.wire.ClockRecord
-	(*Command)(nil),               // 15: pollard.wire.Command
-	(*ForcedRecovery)(nil),        // 16: pollard.wire.ForcedRecovery
-	(*EpochClaim)(nil),            // 17: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 18: pollard.wire.BlockList
-	(*BlockID)(nil),               // 19: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 20: pollard.wire.ConfigChange
-	nil,                           // 21: pollard.wire.Config.ShardLeaderZonesEntry
-	nil,                           // 22: pollard.wire.ShardRepairs.TipNumbersEntry
-	(*Generation)(nil),            // 23: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 24: pollard.wire.HistoryConfig
-	(*Seal)(nil),                  // 25: pollard.wire.Seal
+	(*BlockLoss)(nil),             // 4: pollard.wire.BlockLoss
+	(*ShardRepairs)(nil),          // 5: pollard.wire.ShardRepairs
+	(*AssetConfig)(nil),           // 6: pollard.wire.AssetConfig
+	(*NoOpCall)(nil),              // 7: pollard.wire.NoOpCall
+	(*CertificateRevocation)(nil), // 8: pollard.wire.CertificateRevocation
+	(*OrdererConfig)(nil),         // 9: pollard.wire.OrdererConfig
+	(*NodeConfig)(nil),            // 10: pollard.wire.NodeConfig
+	(*ProverConfig)(nil),          // 11: pollard.wire.ProverConfig
+	(*Placement)(nil),             // 12: pollard.wire.Placement
+	(*TokenConfig)(nil),           // 13: pollard.wire.TokenConfig
+	(*AccountRange)(nil),          // 14: pollard.wire.AccountRange
+	(*ClockRecord)(nil),           // 15: pollard.wire.ClockRecord
+	(*Command)(nil),               // 16: pollard.wire.Command
+	(*ForcedRecovery)(nil),        // 17: pollard.wire.ForcedRecovery
+	(*EpochClaim)(nil),            // 18: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 19: pollard.wire.BlockList
+	(*BlockID)(nil),               // 20: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 21: pollard.wire.ConfigChange
+	nil,                           // 22: pollard.wire.Config.ShardLeaderZonesEntry
+	nil,                           // 23: pollard.wire.ShardRepairs.TipNumbersEntry
+	(*Generation)(nil),            // 24: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 25: pollard.wire.HistoryConfig
+	(*Seal)(nil),                  // 26: pollard.wire.Seal
 }
 var file_chain_proto_depIdxs = []int32{
 	2,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
 	3,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
-	8,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
-	9,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
-	10, // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
-	11, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
-	12, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	23, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	24, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
-	7,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	21, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
-	6,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
-	25, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
-	5,  // 13: pollard.wire.Config.assets:type_name -> pollard.wire.AssetConfig
-	4,  // 14: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
-	22, // 15: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
-	0,  // 16: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
-	0,  // 17: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
-	13, // 18: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	17, // 19: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	20, // 20: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	16, // 21: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
-	18, // 22: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	19, // 23: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	3,  // 24: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
+	10, // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
+	11, // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
+	12, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
+	13, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
+	24, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	25, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	8,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
+	22, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	7,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
+	26, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
+	6,  // 13: pollard.wire.Config.assets:type_name -> pollard.wire.AssetConfig
+	5,  // 14: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
+	4,  // 15: pollard.wire.Config.block_losses:type_name -> pollard.wire.BlockLoss
+	23, // 16: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
+	0,  // 17: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
+	0,  // 18: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
+	14, // 19: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	18, // 20: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	21, // 21: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	17, // 22: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
+	19, // 23: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	20, // 24: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	3,  // 25: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -2051,7 +2179,7 @@ func file_chain_proto_init() {
 	}
 	file_history_proto_init()
 	file_chain_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chain_proto_msgTypes[14].OneofWrappers = []any{
+	file_chain_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
@@ -2063,7 +2191,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,21 +30,25 @@ const (
 	EvidenceRefusal_EVIDENCE_REFUSAL_NOT_A_PAYEE    EvidenceRefusal = 2
 	// The block's format cannot hide other accounts from the payee.
 	EvidenceRefusal_EVIDENCE_REFUSAL_OLD_FORMAT EvidenceRefusal = 3
+	// The operation is in a substitute, which no proof covers.
+	EvidenceRefusal_EVIDENCE_REFUSAL_LOST_BLOCK EvidenceRefusal = 180
 )
 
 // Enum value maps for EvidenceRefusal.
 var (
 	EvidenceRefusal_name = map[int32]string{
-		0: "EVIDENCE_REFUSAL_NONE",
-		1: "EVIDENCE_REFUSAL_SEVERAL_PAYEES",
-		2: "EVIDENCE_REFUSAL_NOT_A_PAYEE",
-		3: "EVIDENCE_REFUSAL_OLD_FORMAT",
+		0:   "EVIDENCE_REFUSAL_NONE",
+		1:   "EVIDENCE_REFUSAL_SEVERAL_PAYEES",
+		2:   "EVIDENCE_REFUSAL_NOT_A_PAYEE",
+		3:   "EVIDENCE_REFUSAL_OLD_FORMAT",
+		180: "EVIDENCE_REFUSAL_LOST_BLOCK",
 	}
 	EvidenceRefusal_value = map[string]int32{
 		"EVIDENCE_REFUSAL_NONE":           0,
 		"EVIDENCE_REFUSAL_SEVERAL_PAYEES": 1,
 		"EVIDENCE_REFUSAL_NOT_A_PAYEE":    2,
 		"EVIDENCE_REFUSAL_OLD_FORMAT":     3,
+		"EVIDENCE_REFUSAL_LOST_BLOCK":     180,
 	}
 )
 
@@ -341,8 +345,10 @@ type ShardAnswer struct {
 	// Replaces the path of an operation that exists.
 	EvidenceRefusal EvidenceRefusal `protobuf:"varint,13,opt,name=evidence_refusal,json=evidenceRefusal,proto3,enum=pollard.wire.EvidenceRefusal" json:"evidence_refusal,omitempty"`
 	RulesVersion    uint64          `protobuf:"varint,20,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replaces an answer that depends on lost blocks, and says which.
+	LostBlocks    string `protobuf:"bytes,180,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardAnswer) Reset() {
@@ -464,6 +470,13 @@ func (x *ShardAnswer) GetRulesVersion() uint64 {
 		return x.RulesVersion
 	}
 	return 0
+}
+
+func (x *ShardAnswer) GetLostBlocks() string {
+	if x != nil {
+		return x.LostBlocks
+	}
+	return ""
 }
 
 // RulesVersionQuery asks for the version of the block.LimitRules in the state at the query's height. It needs cluster version 5.
@@ -742,11 +755,13 @@ func (x *Total) GetSystemBalance() uint64 {
 
 // BodiesQuery asks for the encoded bodies of consecutive ordered blocks.
 type BodiesQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstNumber   uint64                 `protobuf:"varint,1,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
-	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstNumber uint64                 `protobuf:"varint,1,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	Count       uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Lets a replica answer that cannot reach the chain's tip. The caller must compare the bodies with their headers.
+	AcceptsLaggingReplica bool `protobuf:"varint,180,opt,name=accepts_lagging_replica,json=acceptsLaggingReplica,proto3" json:"accepts_lagging_replica,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BodiesQuery) Reset() {
@@ -791,6 +806,13 @@ func (x *BodiesQuery) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *BodiesQuery) GetAcceptsLaggingReplica() bool {
+	if x != nil {
+		return x.AcceptsLaggingReplica
+	}
+	return false
 }
 
 // StatementQuery asks for a page of an account's entries from min_height to the query's height.
@@ -1721,7 +1743,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05holds\x18\f \x01(\v2\x18.pollard.wire.HoldsQueryH\x00R\x05holds\x123\n" +
 	"\x06totals\x18( \x01(\v2\x19.pollard.wire.TotalsQueryH\x00R\x06totals\x12F\n" +
 	"\rrules_version\x18\x14 \x01(\v2\x1f.pollard.wire.RulesVersionQueryH\x00R\frulesVersionB\a\n" +
-	"\x05query\"\xbf\x04\n" +
+	"\x05query\"\xe1\x04\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
@@ -1739,7 +1761,9 @@ const file_query_proto_rawDesc = "" +
 	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\x12+\n" +
 	"\x06totals\x18( \x03(\v2\x13.pollard.wire.TotalR\x06totals\x12H\n" +
 	"\x10evidence_refusal\x18\r \x01(\x0e2\x1d.pollard.wire.EvidenceRefusalR\x0fevidenceRefusal\x12#\n" +
-	"\rrules_version\x18\x14 \x01(\x04R\frulesVersion\"\x13\n" +
+	"\rrules_version\x18\x14 \x01(\x04R\frulesVersion\x12 \n" +
+	"\vlost_blocks\x18\xb4\x01 \x01(\tR\n" +
+	"lostBlocks\"\x13\n" +
 	"\x11RulesVersionQuery\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
@@ -1757,10 +1781,11 @@ const file_query_proto_rawDesc = "" +
 	"\abalance\x18\x04 \x01(\x04R\abalance\x12\x1c\n" +
 	"\toverdrawn\x18\x05 \x01(\x04R\toverdrawn\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\x04R\x04held\x12%\n" +
-	"\x0esystem_balance\x18\a \x01(\x04R\rsystemBalance\"F\n" +
+	"\x0esystem_balance\x18\a \x01(\x04R\rsystemBalance\"\x7f\n" +
 	"\vBodiesQuery\x12!\n" +
 	"\ffirst_number\x18\x01 \x01(\x04R\vfirstNumber\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x85\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x127\n" +
+	"\x17accepts_lagging_replica\x18\xb4\x01 \x01(\bR\x15acceptsLaggingReplica\"\x85\x02\n" +
 	"\x0eStatementQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1d\n" +
 	"\n" +
@@ -1838,12 +1863,13 @@ const file_query_proto_rawDesc = "" +
 	"\vexternal_id\x18* \x01(\tR\n" +
 	"externalId\x12\x19\n" +
 	"\x05payer\x18\x06 \x01(\x04H\x00R\x05payer\x88\x01\x01B\b\n" +
-	"\x06_payer*\x94\x01\n" +
+	"\x06_payer*\xb6\x01\n" +
 	"\x0fEvidenceRefusal\x12\x19\n" +
 	"\x15EVIDENCE_REFUSAL_NONE\x10\x00\x12#\n" +
 	"\x1fEVIDENCE_REFUSAL_SEVERAL_PAYEES\x10\x01\x12 \n" +
 	"\x1cEVIDENCE_REFUSAL_NOT_A_PAYEE\x10\x02\x12\x1f\n" +
-	"\x1bEVIDENCE_REFUSAL_OLD_FORMAT\x10\x03B7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\x1bEVIDENCE_REFUSAL_OLD_FORMAT\x10\x03\x12 \n" +
+	"\x1bEVIDENCE_REFUSAL_LOST_BLOCK\x10\xb4\x01B7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once

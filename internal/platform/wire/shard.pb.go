@@ -1907,8 +1907,12 @@ type ReplicaReport struct {
 	Activity *ActivityReport `protobuf:"bytes,31,opt,name=activity,proto3" json:"activity,omitempty"`
 	// The provers that answer the node but receive none of its jobs. Set in one report of each node, from cluster version 4 on.
 	ProversWithoutJobs []string `protobuf:"bytes,32,rep,name=provers_without_jobs,json=proversWithoutJobs,proto3" json:"provers_without_jobs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set while the store is in service: number or, if the replica lacks ordered blocks, that of a later saved body.
+	LastSavedNumber *uint64 `protobuf:"varint,180,opt,name=last_saved_number,json=lastSavedNumber,proto3,oneof" json:"last_saved_number,omitempty"`
+	// The block after number, if no peer has supplied its body for seconds.
+	MissingNumber uint64 `protobuf:"varint,181,opt,name=missing_number,json=missingNumber,proto3" json:"missing_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2065,6 +2069,20 @@ func (x *ReplicaReport) GetProversWithoutJobs() []string {
 		return x.ProversWithoutJobs
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetLastSavedNumber() uint64 {
+	if x != nil && x.LastSavedNumber != nil {
+		return *x.LastSavedNumber
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetMissingNumber() uint64 {
+	if x != nil {
+		return x.MissingNumber
+	}
+	return 0
 }
 
 // ActivityReport sums up a replica's newest blocks by the Unix second of their ordering.
@@ -2362,7 +2380,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"T\n" +
 	"\vReportReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xa4\x05\n" +
+	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\x94\x06\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2382,7 +2400,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x16missing_history_height\x18\x0f \x01(\x04R\x14missingHistoryHeight\x125\n" +
 	"\astorage\x18\x1e \x01(\v2\x1b.pollard.wire.StorageReportR\astorage\x128\n" +
 	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\x120\n" +
-	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\"k\n" +
+	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\x120\n" +
+	"\x11last_saved_number\x18\xb4\x01 \x01(\x04H\x00R\x0flastSavedNumber\x88\x01\x01\x12&\n" +
+	"\x0emissing_number\x18\xb5\x01 \x01(\x04R\rmissingNumberB\x14\n" +
+	"\x12_last_saved_number\"k\n" +
 	"\x0eActivityReport\x12!\n" +
 	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x126\n" +
 	"\aseconds\x18\x02 \x03(\v2\x1c.pollard.wire.ActivitySecondR\aseconds\"\xd2\x01\n" +
@@ -2462,6 +2483,7 @@ func file_shard_proto_init() {
 	file_chain_proto_init()
 	file_history_proto_init()
 	file_query_proto_init()
+	file_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

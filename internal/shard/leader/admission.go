@@ -32,6 +32,8 @@ const (
 	CauseWaitTimeout
 	CauseClockLead
 	CauseOrderingQueue
+	// CauseSuspended lasts from a loss of blocks until the operator reopens the shard.
+	CauseSuspended
 	CauseDiskLow
 	CauseChainDown
 	CauseBacklogAge
@@ -62,6 +64,7 @@ var causes = [CauseCount]struct {
 	CauseWaitTimeout:          {"wait_timeout", receipt.RefusalUnavailable},
 	CauseClockLead:            {"clock_lead", receipt.RefusalUnavailable},
 	CauseOrderingQueue:        {"ordering_queue", receipt.RefusalOverloaded},
+	CauseSuspended:            {"suspended", receipt.RefusalUnavailable},
 	CauseDiskLow:              {"disk_low", receipt.RefusalDiskFull},
 	CauseChainDown:            {"chain_down", receipt.RefusalUnavailable},
 	CauseBacklogAge:           {"backlog_age", receipt.RefusalOverloaded},
@@ -232,6 +235,9 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 	operation := &forward.Operations[index]
 	if a.hasForbiddenNUL(operation) {
 		return verdict{cause: CauseNUL}
+	}
+	if a.mustAwaitReopening(operation) {
+		return verdict{cause: CauseSuspended}
 	}
 	details := operation.GetDetails()
 	if operation.From.IsOverflow(len(a.env.View.Shards)) && a.env.recordsFailures() {

@@ -196,7 +196,8 @@ func (e *executor) resolveOperation(operation *block.Operation, waiting *request
 }
 
 func isResend(request, recorded *block.Operation) bool {
-	return request.Kind == block.KindCancel || recorded.Kind == block.KindCancel || request.IsSameRequest(recorded)
+	return request.Kind == block.KindCancel || recorded.Kind == block.KindCancel || request.IsSameRequest(recorded) ||
+		recorded.IsRecovered() && recorded.IsRecoveredFrom(request)
 }
 
 func (e *executor) answerDuplicate(current *call, index int, recorded *block.Operation, outcome receipt.Receipt) receipt.Receipt {

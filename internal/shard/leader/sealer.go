@@ -353,10 +353,10 @@ func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool 
 	return true
 }
 
-// runBackgroundWork adopts new limit rules and consumes credits, without waiting for a request.
+// runBackgroundWork adopts new limit rules, resumes after lost blocks and consumes credits, without waiting for a request.
 func (s *sealer) runBackgroundWork() {
 	weightLimit := s.admission.getBackgroundWeightLimit()
-	if weightLimit > 0 && !s.builder.HasRules(s.getRules()) {
+	if weightLimit > 0 && (!s.builder.HasRules(s.getRules()) || s.builder.State().GetLostHeight() != 0) {
 		s.sealBlock()
 		s.openBlock(weightLimit, 0)
 	}

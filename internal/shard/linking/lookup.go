@@ -60,7 +60,7 @@ func (r *Routes) lookUpEndings(lookups []receipt.Lookup, answers []receipt.Recei
 	record := func(indexes []int, endings []receipt.Receipt) {
 		mutex.Lock()
 		for position, ending := range endings {
-			if ending.Status.IsPending() || ending.Status.IsOrdered() {
+			if ending.Status.IsPending() || ending.Status.IsOrdered() || ending.Refusal == receipt.RefusalPartlyLost {
 				answers[indexes[position]] = ending
 			}
 		}

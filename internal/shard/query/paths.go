@@ -37,6 +37,9 @@ func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.ShardAnswer, 
 	if err != nil {
 		return nil, err
 	}
+	if body.Substitute != nil {
+		return &wire.ShardAnswer{EvidenceRefusal: wire.EvidenceRefusal_EVIDENCE_REFUSAL_LOST_BLOCK}, nil
+	}
 	path, refusal := evidence.ProveOperation(body, found.Position, evidence.Recipient{Payee: block.AccountID(query.GetPayee()), IsPayer: query.GetIsPayer()})
 	if path == nil {
 		return &wire.ShardAnswer{EvidenceRefusal: refusal}, nil

@@ -36,6 +36,8 @@ type View struct {
 	Inbox []block.InboxSegment
 	// Window is optional. It has applied the chain at least up to Height.
 	Window *InboxWindow
+	// Losses are those of the configuration at Height.
+	Losses []*wire.BlockLoss
 }
 
 // reader reads a view at one height.
@@ -65,6 +67,9 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		return nil, err
 	}
 	r, answer := reader{view: view, height: height, number: number}, new(wire.ShardAnswer)
+	if refusal, err := r.checkLosses(request); refusal != nil || err != nil {
+		return refusal, err
+	}
 	switch query := request.GetQuery().(type) {
 	case *wire.ShardQuery_Accounts:
 		answer.Accounts, err = r.encodeAccounts(query.Accounts.GetIndexes())

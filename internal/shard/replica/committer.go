@@ -66,6 +66,8 @@ func (c *committer) advance() {
 			c.fetchBodies()
 		case c.cache.findByBody(c.entries[0].Header.BodyHash) == nil:
 			c.readBodies()
+		case c.discardSupersededBody():
+			continue
 		default:
 			if c.work += max(c.entries[0].Header.Weight, minCommitWork); c.work >= maxCommitWork {
 				c.env.post(func() {
@@ -113,7 +115,7 @@ func (c *committer) publishAppliedState() {
 	c.noSourceTick = 0
 	c.storage.applied = query.View{
 		Store: current, Shard: env.Shard, ShardCount: len(env.view.Shards), Height: env.view.Height, Number: status.Number, Inbox: env.inbox,
-		Window: env.inboxWindow,
+		Window: env.inboxWindow, Losses: env.view.Config.GetBlockLosses(),
 	}
 	c.onCaughtUp()
 }
@@ -198,7 +200,7 @@ func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
 		return
 	}
 	number, tipNumber := received.id.Number, c.storage.tip.Header.Number
-	if number <= tipNumber || c.env.getStatus().IsExcluded(received.id.Epoch, number) {
+	if number <= tipNumber || c.env.getStatus().IsExcluded(received.id.Epoch, number) || !isBodyAllowed(c.env.view.Config, c.env.Shard, number, received.body) {
 		return
 	}
 	// A replica that is about to replace its store takes no responsibility for later bodies than it has. Its copy waits

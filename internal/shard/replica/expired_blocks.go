@@ -86,10 +86,12 @@ func (c *committer) readLocation(readBlocks func(*store.Store) ([]store.Exported
 	if c.isReadingLocation || c.env.ticks < c.locationRetryTick {
 		return
 	}
-	first, storeID := c.storage.tip.Header.Number+1, c.storage.id
+	first, storeID, config, shard := c.storage.tip.Header.Number+1, c.storage.id, c.env.view.Config, c.env.Shard
 	var blocks []store.ExportedBlock
 	read := newColdRead(historyReadTimeout, func(source *store.Store) (err error) {
-		blocks, err = readBlocks(source)
+		if blocks, err = readBlocks(source); err == nil {
+			blocks, err = selectAllowedBlocks(config, shard, blocks)
+		}
 		return err
 	})
 	c.isReadingLocation = nil != c.storage.startRead(workpool.ClassColdHistory, "catch-up", 0, read.run, func(err error) {

@@ -89,7 +89,7 @@ func (l *lookupRequest) readMemory(items []lookupItem) []lookupItem {
 	var operation block.Operation
 	return slices.DeleteFunc(items, func(item lookupItem) bool {
 		record, isFound := r.storage.store.FindRecentOperation(item.Key, &operation)
-		if !isFound || operation.Kind == block.KindHold {
+		if !isFound || operation.Kind == block.KindHold || operation.Kind == block.KindCancel && operation.GetStage() == block.StagePayout { // See findOutcomes.
 			return false
 		}
 		l.updates = append(l.updates, receipt.Update{Index: item.index, Receipt: newOrderedReceipt(r.env.Shard, record)})

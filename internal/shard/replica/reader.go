@@ -161,8 +161,8 @@ func (r *reader) handleQueryRequest(from string, message *wire.QueryRequest) {
 		}
 		r.finishRequest(request, reply)
 	}
-	r.waitForHeight(request, height, func(err error) {
-		switch view := r.storage.applied; {
+	answerFrom := func(view query.View, err error) {
+		switch {
 		case err != nil:
 			finish(err)
 		case query.IsCheap(view, height, message.GetQuery()):
@@ -179,7 +179,12 @@ func (r *reader) handleQueryRequest(from string, message *wire.QueryRequest) {
 			}
 			r.startReadWithFallback(request, classifyQuery(message.GetQuery()), read, finish)
 		}
-	})
+	}
+	if view, exists := r.getLaggingView(message.GetQuery(), height); exists {
+		answerFrom(view, nil)
+	} else {
+		r.waitForHeight(request, height, func(err error) { answerFrom(r.storage.applied, err) })
+	}
 }
 
 func classifyQuery(request *wire.ShardQuery) readClass {

@@ -18,6 +18,9 @@ func isOwnRecord(record store.Record, key block.Key) bool {
 }
 
 func newOrderedReceipt(shard block.ShardID, record store.Record) receipt.Receipt {
+	if record.Operation.IsPartlyLost() {
+		return receipt.NewRefused(shard, receipt.RefusalPartlyLost)
+	}
 	answer := receipt.NewPending(record.Operation, shard, record.Epoch, record.Number)
 	answer.MarkOrdered(record.Height)
 	return answer
@@ -31,8 +34,10 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 	}
 	read.Inputs = inputs
 	err := source.FindRecords(keys, func(index int, record store.Record) {
-		if isOwnRecord(record, keys[index]) {
+		if inputs[index].Recorded == nil && isOwnRecord(record, keys[index]) {
 			inputs[index] = leader.Input{Recorded: record.Operation, Outcome: newOrderedReceipt(shard, record)}
+		} else if inputs[index].Outcome == (receipt.Receipt{}) && endsLostHold(record) {
+			inputs[index].Outcome = receipt.NewRefused(shard, receipt.RefusalPartlyLost)
 		}
 	})
 	for index := 0; index < len(inputs) && err == nil; index++ {
@@ -85,12 +90,16 @@ func findOutcomes(source *store.Store, shard block.ShardID, items []lookupItem) 
 		keys[index], items[index].stored = items[index].Key, storedOutcome{}
 	}
 	return source.FindRecords(keys, func(index int, record store.Record) {
-		if outcome := &items[index].stored; isOwnRecord(record, keys[index]) {
+		switch outcome := &items[index].stored; {
+		case outcome.receipt.Refusal == receipt.RefusalPartlyLost: // The return of what remains of an escrow follows it.
+		case outcome.receipt == receipt.Receipt{} && endsLostHold(record):
+			outcome.receipt = receipt.NewRefused(shard, receipt.RefusalPartlyLost)
+		case isOwnRecord(record, keys[index]):
 			ending := outcome.receipt
 			outcome.receipt = newOrderedReceipt(shard, record)
 			outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = ending.HoldEnding, ending.HoldEndingHeight
 			outcome.isHold = record.Operation.Kind == block.KindHold && outcome.receipt.Status == receipt.StatusFinal
-		} else if record.Operation != nil && record.Operation.HasEndedHold() {
+		case record.Operation != nil && record.Operation.HasEndedHold():
 			outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = record.Operation.Kind, record.Height
 		}
 	})

@@ -29,6 +29,7 @@ func (r *Replica) CreateReport() *wire.ReplicaReport {
 	if current := r.storage.store; current != nil {
 		report.MissingHistoryNumber, report.MissingHistoryHeight = uint64(current.GetMissingHistoryNumber()), uint64(current.GetMissingHistoryHeight())
 	}
+	r.reportSavedBodies(report)
 	return report
 }
 

@@ -76,7 +76,11 @@ func (s *standby) start(isUrgent bool) {
 		tip := &entry.Header
 		hash, root := tip.Hash(), tip.NewRoot
 		if tip.Number == 0 {
-			hash, root = block.Hash{}, status.Root
+			hash = block.Hash{}
+		}
+		isRootInHeader := tip.Number != 0 && final.GetLostHeight() == 0
+		if !isRootInHeader {
+			root = status.Root
 		}
 		newBuilder := state.NewBackgroundBuilder
 		if isUrgent {
@@ -84,8 +88,8 @@ func (s *standby) start(isUrgent bool) {
 		}
 		current.builder, current.builtNumber = newBuilder(final, chainID, 0, tip.Number, hash), tip.Number
 		current.builder.IndexHolds()
-		// If the chain is past the genesis, block 1 checks its root.
-		if current.builder.Root() != root && (tip.Number != 0 || status.Number == 0) {
+		// If the chain is past the genesis or a substitute, the next block checks its root.
+		if current.builder.Root() != root && (isRootInHeader || status.Number == tip.Number) {
 			current.err = fmt.Errorf("the state root after block %d is %s, but the chain has %s", tip.Number, current.builder.Root(), root)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -84,7 +85,7 @@ func newQueryReply(message *wire.QueryReply) reply {
 
 // Query has request answered by any replica that has applied height.
 func (r *Router) Query(height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
-	last := reply{err: errNoReply}
+	last, isPast := reply{err: errNoReply}, r.status != nil && height < r.status.Height
 	r.startRead(options, &read{
 		newMessage: func(id uint64) proto.Message {
 			return &wire.QueryRequest{Shard: uint32(r.Shard), Id: id, Height: uint64(height), Query: request, Caller: options.Caller}
@@ -96,6 +97,11 @@ func (r *Router) Query(height block.Height, request *wire.ShardQuery, options qu
 		finish: func() {
 			if last.err != nil {
 				last.err = fmt.Errorf("shard %d is unavailable at height %d: %w", r.Shard, height, last.err)
+			}
+			if loss := last.answer.GetLostBlocks(); loss != "" && isPast {
+				last = reply{err: rpc.PermanentError(loss)}
+			} else if loss != "" {
+				last = reply{err: errors.New(loss)} // The shard has resumed during a read of the newest height.
 			}
 			done(last.answer, last.err)
 		},

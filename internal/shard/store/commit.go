@@ -143,7 +143,7 @@ func applyBody(state *state.State, header *block.Header, body *block.Body, visit
 	if err := state.ApplyBody(body, visit); err != nil {
 		return disk.NewCorruptionError("apply block %d: %w", header.Number, err)
 	}
-	header.VisitAssets(func(asset block.AssetID, expected block.AssetTotals) {
+	body.GetEffectiveHeader(header).VisitAssets(func(asset block.AssetID, expected block.AssetTotals) {
 		if actual := state.GetAssetTotals(asset); actual != expected {
 			err = disk.NewCorruptionError("after block %d, asset %d has the totals %+v, expected %+v", header.Number, asset, actual, expected)
 		}

@@ -130,7 +130,7 @@ func ListSnapshotObjects(ctx context.Context, location Location, chainID block.H
 
 // readState returns the state of the descriptor's block, which is at height, after checking it against that block's entry.
 func (d *snapshotDescriptor) readState(ctx context.Context, location Location, height block.Height) (*state.State, block.Entry, error) {
-	entry, _, err := location.ReadBlock(ctx, height)
+	entry, encoded, err := location.ReadBlock(ctx, height)
 	if isLost(err) && d.Entry != nil {
 		entry, err = block.DecodeEntry(d.Entry)
 	}
@@ -141,8 +141,8 @@ func (d *snapshotDescriptor) readState(ctx context.Context, location Location, h
 	if err != nil {
 		return nil, entry, err
 	}
-	if root := exported.ComputeRoot(); root != entry.Header.NewRoot {
-		return nil, entry, fmt.Errorf("the snapshot of block %d of shard %d has state root %v, expected %v", d.Number, d.Shard, root, entry.Header.NewRoot)
+	if root, expected := exported.ComputeRoot(), findStateRoot(&entry.Header, encoded); root != expected && (encoded != nil || exported.GetLostHeight() == 0) {
+		return nil, entry, fmt.Errorf("the snapshot of block %d of shard %d has state root %v, expected %v", d.Number, d.Shard, root, expected)
 	}
 	return exported, entry, nil
 }
@@ -226,4 +226,13 @@ func stageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSna
 		return nil, err
 	}
 	return installer, installer.Verify()
+}
+
+// findStateRoot returns the root of the state after the block with header and the body encoded. If the body of a substitute is nil,
+// only the next block has that root.
+func findStateRoot(header *block.Header, encoded []byte) block.Hash {
+	if body, err := block.PeekBody(encoded); err == nil {
+		return body.GetEffectiveHeader(header).NewRoot
+	}
+	return header.NewRoot
 }

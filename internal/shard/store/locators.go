@@ -71,7 +71,7 @@ func (t *locatorTable) findSlot(accountIndex uint64) *locatorSlot {
 // entries of each account's further records.
 func (t *locatorTable) setRecords(entries []index.Entry, body *block.Body, recordValues [][2]uint64, shardCount int) []index.Entry {
 	// A unit of weight names at most two accounts in a payment, and writes at most two, which are nearly always the same.
-	size := bits.Len(uint(4*max(body.Weight(), 1) - 1))
+	size := bits.Len(uint(4*max(body.Weight(), 1) + 2*body.Substitute.GetMaxClosedCount() - 1))
 	t.slots, t.shift = slices.Grow(t.slots[:0], 1<<size)[:1<<size], uint(64-size)
 	clear(t.slots)
 	if body.Format < block.Format5 {

@@ -75,10 +75,13 @@ func (s *Store) readPaymentTotals(key legacyRefundKey, number block.Number) (tot
 			totals = totals.Add(record.sumTotals(payment))
 		}
 	}, func(int) { hasLegacyRefunds = true })
-	if err != nil || totals.Paid == 0 {
+	if err != nil {
 		return block.PaymentTotals{}, err
 	}
 	newest, _, err := s.findNewestRefund(computeRefundFingerprint(payment, s.catalog.seed), payment, number)
+	if totals.Paid == 0 { // A refund may have survived the loss of its payment, which the leader's backlog may have again.
+		return block.PaymentTotals{Refunded: newest.total}, err
+	}
 	var legacy refundTotal
 	if err == nil && hasLegacyRefunds {
 		legacy, err = s.findNewestLegacyRefund(key, number)
@@ -99,8 +102,9 @@ func (s *Store) findNewestRefund(fingerprint uint64, payment block.Payment, numb
 	err := s.trees[idTree].ScanEntries(index.Query{Key: fingerprint, Last: uint64(number), IsDescending: true}, func(entry index.Entry) bool {
 		record, isRead := reader.readRecord(entry)
 		if refund := record.Operation; isRead && record.isRefundOf(payment.Key) && refund.From == payment.Payee {
-			newest = refundTotal{total: refund.Details.Resolved.RefundedAmount + refund.Amount, number: record.Number}
-			return false
+			// A recovered refund records only the earlier ones of its own block.
+			newest = refundTotal{total: newest.total + refund.Details.Resolved.RefundedAmount + refund.Amount, number: max(newest.number, record.Number)}
+			return refund.IsRecovered()
 		}
 		skipCount++
 		return isRead

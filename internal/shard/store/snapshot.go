@@ -89,7 +89,7 @@ func (s *Store) writeSnapshot() (snapshotInfo, error) {
 
 func (s *Store) cloneVerifiedState() (*state.State, block.Entry, error) {
 	state, entry := s.CloneState()
-	if root := state.ComputeRoot(); root != entry.Header.NewRoot {
+	if root := state.ComputeRoot(); root != entry.Header.NewRoot && state.GetLostHeight() == 0 { // The next block checks a substitute's.
 		return nil, entry, disk.NewCorruptionError("state root after block %d is %v, expected %v", entry.Header.Number, root, entry.Header.NewRoot)
 	}
 	return state, entry, nil

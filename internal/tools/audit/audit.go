@@ -64,7 +64,8 @@ type Report struct {
 	// ProverKeys has each key that signed a proof, in hexadecimal and sorted.
 	ProverKeys []string `json:"prover_keys"`
 	// UnprovenRanges has the blocks whose proofs were lost before a restore. They were re-executed like all others.
-	UnprovenRanges []HeightRange `json:"unproven_ranges,omitempty"`
+	UnprovenRanges    []HeightRange      `json:"unproven_ranges,omitempty"`
+	SubstitutedRanges []SubstitutedRange `json:"substituted_ranges,omitempty"`
 	// BaseHeight is 0, or the height of the snapshot from which the audit has started. It has checked no block up to that height.
 	BaseHeight uint64 `json:"base_height,omitempty"`
 }
@@ -89,6 +90,9 @@ func (r *Report) String() string {
 	}
 	for _, unproven := range r.UnprovenRanges {
 		text += fmt.Sprintf("\n  heights %d to %d re-executed without proofs, which were lost before a restore", unproven.First, unproven.Last)
+	}
+	for _, lost := range r.SubstitutedRanges {
+		text += fmt.Sprintf("\n  blocks %d to %d of shard %d are lost, and their substitutes re-executed without proofs", lost.FirstNumber, lost.LastNumber, lost.Shard)
 	}
 	return text
 }
@@ -163,12 +167,12 @@ func (a *auditor) buildReport() *Report {
 		report.ProofCount += shard.proofCount
 		report.OperationCount += shard.operationCount
 		report.RejectionCount += shard.rejectionCount
-		report.ConsumedCreditCount += shard.builder.State().InboxCursor()
+		report.SubstitutedRanges = append(report.SubstitutedRanges, shard.substitutedRanges...)
 		report.AccountCount += shard.builder.State().ListAssets().CountAccounts()
 	}
 	slices.Sort(report.ProverKeys)
 	report.ProverKeys = slices.Compact(report.ProverKeys)
-	report.IncomingCreditCount = a.delivery.sentCreditCount - report.ConsumedCreditCount
+	report.ConsumedCreditCount, report.IncomingCreditCount = a.delivery.consumedCreditCount, a.delivery.sentCreditCount-a.delivery.consumedCreditCount
 	return report
 }
 

@@ -32,6 +32,7 @@ func (a *auditor) startFromBase() error {
 		status := &view.Shards[shard]
 		a.delivery.shards[shard], a.delivery.inboxes[shard] = status.ListAssets(), slices.Clone(a.base.Chain.Inboxes[block.ShardID(shard)])
 		a.delivery.sentCreditCount += status.InboxEnd
+		a.delivery.consumedCreditCount += status.InboxCursor
 		for asset, totals := range a.delivery.shards[shard] {
 			a.rejections.accountCounts[shard][asset] = append(a.rejections.accountCounts[shard][asset], accountCount{view.Height, totals.AccountCount})
 		}
@@ -58,8 +59,13 @@ func (a *auditor) loadBaseShard(ctx context.Context, shard block.ShardID) (*shar
 		return nil, nil
 	}
 	builder := state.NewBuilder(shardState, a.chainID, 0, header.Number, header.Hash())
-	if builder.Root() != header.NewRoot {
-		return nil, fmt.Errorf("the snapshot of shard %d has root %s, expected %s", shard, builder.Root(), header.NewRoot)
+	// The chain has a substitute's root. executeBlock checks that of a later one.
+	expected := header.NewRoot
+	if header.Number == status.Number {
+		expected = status.Root
+	}
+	if builder.Root() != expected && (header.Number == status.Number || shardState.GetLostHeight() == 0) {
+		return nil, fmt.Errorf("the snapshot of shard %d has root %s, expected %s", shard, builder.Root(), expected)
 	}
 	return &shardAuditor{builder: builder, facts: a.facts, baseNumber: header.Number, baseHash: header.Hash()}, nil
 }
@@ -68,7 +74,7 @@ func (a *auditor) loadBaseShard(ctx context.Context, shard block.ShardID) (*shar
 func (s *shardAuditor) executeBlock(ordered *orderedBlock) (*block.Body, block.Outbox, error) {
 	header, encoded := &ordered.entry.Header, ordered.raw.GetBody()
 	if header.Number > s.baseNumber {
-		replayed, err := s.builder.ReplayBlock(header, encoded)
+		replayed, err := s.replayBody(header, encoded)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -80,6 +86,9 @@ func (s *shardAuditor) executeBlock(ordered *orderedBlock) (*block.Body, block.O
 	body, err := block.DecodeBody(encoded)
 	if err != nil {
 		return nil, nil, err
+	}
+	if root := body.GetEffectiveHeader(header).NewRoot; header.Number == s.baseNumber && root != s.builder.Root() {
+		return nil, nil, fmt.Errorf("the snapshot of shard %d has root %s, expected %s", header.Shard, s.builder.Root(), root)
 	}
 	outbox, err := state.BuildOutbox(body, s.builder.State().ShardCount())
 	return body, outbox, err

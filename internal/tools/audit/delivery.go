@@ -16,9 +16,10 @@ type deliveryChecker struct {
 	supplies [block.MaxAssetCount]uint64
 	shards   []block.ShardAssets
 	// inboxes holds the credits that are sent and not yet consumed, and incomingMoney their sum for each asset.
-	inboxes         [][]block.InboxSegment
-	incomingMoney   [block.MaxAssetCount]uint64
-	sentCreditCount uint64
+	inboxes       [][]block.InboxSegment
+	incomingMoney [block.MaxAssetCount]uint64
+
+	sentCreditCount, consumedCreditCount uint64
 }
 
 func newDeliveryChecker(genesis *wire.Genesis) *deliveryChecker {
@@ -38,6 +39,7 @@ func (d *deliveryChecker) checkBlock(ordered *orderedBlock) error {
 			return fmt.Errorf("shard %d consumes credits of height %d that are not the next ones sent to it", header.Shard, segment.Height)
 		}
 		inbox[0], d.inboxes[header.Shard] = block.InboxSegment{}, inbox[1:]
+		d.consumedCreditCount += uint64(len(segment.Credits))
 		for index := range segment.Credits {
 			credit := &segment.Credits[index]
 			d.incomingMoney[credit.To.Asset(len(d.shards))] -= credit.Amount

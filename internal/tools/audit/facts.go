@@ -25,6 +25,8 @@ const (
 	factRefundCredit
 	// factDiversion adds amount, which wraps around for a release, to what the account scope cannot refund of the payment key.
 	factDiversion
+	// factRecoveredRefund adds amount to what the account scope has refunded of the payment key.
+	factRecoveredRefund
 	// factRefund means that the account scope refunded amount (0 if rejected) of the payment key, and the
 	// leader relied on totals.
 	factRefund
@@ -86,7 +88,7 @@ func (f *fact) decode(reader *codec.Reader) {
 
 // recordBody logs the facts of an executed body, in the order of execution.
 func (l *factLog) recordBody(body *block.Body, shardCount int) error {
-	segments := body.Segments
+	segments, recoveredKeys := body.Segments, map[block.Key]bool{}
 	for position := 0; ; position++ {
 		for ; len(segments) > 0 && segments[0].Position == position; segments = segments[1:] {
 			for index := range segments[0].Credits {
@@ -96,7 +98,11 @@ func (l *factLog) recordBody(body *block.Body, shardCount int) error {
 		if position == len(body.Operations) {
 			return l.getError()
 		}
-		l.recordOperation(&body.Operations[position], body, shardCount)
+		if operation := &body.Operations[position]; operation.IsRecovered() {
+			l.recordRecovered(operation, body.Shard, recoveredKeys)
+		} else {
+			l.recordOperation(operation, body, shardCount)
+		}
 	}
 }
 
@@ -192,6 +198,8 @@ func checkFactGroup(group factGroup, hasBase bool) error {
 			totals[key], externalIDs[key] = actual.Add(block.PaymentTotals{Paid: f.amount}), f.externalID
 		case f.kind == factDiversion:
 			totals[key] = actual.Add(block.PaymentTotals{Diverted: f.amount})
+		case f.kind == factRecoveredRefund:
+			totals[key] = actual.Add(block.PaymentTotals{Refunded: f.amount})
 		case f.totals != actual.OmitUnrefundable():
 			return fmt.Errorf("a refund by account %d of payment %s from %d relies on %d paid and %d refunded, with %d diverted, but the history has %d and %d, with %d",
 				f.scope, f.key.ID, f.key.From, f.totals.Paid, f.totals.Refunded, f.totals.Diverted, actual.Paid, actual.Refunded, actual.Diverted)

@@ -22,10 +22,11 @@ type shardAuditor struct {
 	baseNumber block.Number
 	baseHash   block.Hash
 	// Consecutive blocks may share a proof. run describes lastProof, and runWeight the blocks seen under it.
-	lastProof  []byte
-	run        evidence.ProvenRun
-	runWeight  int
-	proverKeys []string
+	lastProof         []byte
+	run               evidence.ProvenRun
+	runWeight         int
+	proverKeys        []string
+	substitutedRanges []SubstitutedRange
 
 	proofCount, operationCount, rejectionCount uint64
 }
@@ -43,7 +44,7 @@ func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
 	if err != nil {
 		return err
 	}
-	ordered.consumed, ordered.outbox = body.Segments, outbox
+	ordered.consumed, ordered.outbox, ordered.entry.Header = body.Segments, outbox, *body.GetEffectiveHeader(header)
 	for index := range body.Operations {
 		s.operationCount++
 		operation := &body.Operations[index]

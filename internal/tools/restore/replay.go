@@ -67,7 +67,7 @@ func (r *restorer) replayBlocks(ctx context.Context, history *survivors.History,
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	if err := r.keepNewestLimitRules(stores); err != nil {
+	if err := cmp.Or(r.keepNewestLimitRules(stores), r.recordLastLosses(ctx, stores)); err != nil {
 		return err
 	}
 	return r.runForShards(ctx, func(shard block.ShardID) error { return verifyAndClose(ctx, stores[shard], r.state.Shards[shard].Root) })

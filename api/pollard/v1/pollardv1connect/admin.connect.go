@@ -57,6 +57,10 @@ const (
 	// AdminServiceRecoverClusterProcedure is the procedure name of the AdminService's RecoverCluster
 	// RPC.
 	AdminServiceRecoverClusterProcedure = "/pollard.v1.AdminService/RecoverCluster"
+	// AdminServiceGetLostBlockProcedure is the procedure name of the AdminService's GetLostBlock RPC.
+	AdminServiceGetLostBlockProcedure = "/pollard.v1.AdminService/GetLostBlock"
+	// AdminServiceReopenShardProcedure is the procedure name of the AdminService's ReopenShard RPC.
+	AdminServiceReopenShardProcedure = "/pollard.v1.AdminService/ReopenShard"
 )
 
 var (
@@ -165,6 +169,20 @@ var (
 			Procedure:  AdminServiceRecoverClusterProcedure,
 		}
 	})
+	adminServiceGetLostBlockSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("GetLostBlock"),
+			Procedure:  AdminServiceGetLostBlockProcedure,
+		}
+	})
+	adminServiceReopenShardSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("ReopenShard"),
+			Procedure:  AdminServiceReopenShardProcedure,
+		}
+	})
 )
 
 // AdminServiceClient is a client for the pollard.v1.AdminService service.
@@ -207,6 +225,10 @@ type AdminServiceClient interface {
 	// "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
 	// survivor or the history location knows to be final.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
+	// Describes what replaces a block that RecoverCluster has discarded.
+	GetLostBlock(context.Context, *v1.GetLostBlockRequest) (*v1.GetLostBlockResponse, error)
+	// Lets a shard accept payments again after the loss of blocks.
+	ReopenShard(context.Context, *v1.ReopenShardRequest) (*v1.ChangeResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the pollard.v1.AdminService service. Multiple
@@ -255,6 +277,10 @@ type AdminServiceHandler interface {
 	// "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
 	// survivor or the history location knows to be final.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
+	// Describes what replaces a block that RecoverCluster has discarded.
+	GetLostBlock(context.Context, *v1.GetLostBlockRequest) (*v1.GetLostBlockResponse, error)
+	// Lets a shard accept payments again after the loss of blocks.
+	ReopenShard(context.Context, *v1.ReopenShardRequest) (*v1.ChangeResponse, error)
 }
 
 // RegisterAdminServiceHandler registers svc as the pollard.v1.AdminService implementation on
@@ -277,6 +303,8 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceFinishUpgradeSpec(), Handler: adapter.finishUpgrade},
 		connect.Method{Spec: adminServiceSealChainSpec(), Handler: adapter.sealChain},
 		connect.Method{Spec: adminServiceRecoverClusterSpec(), Handler: adapter.recoverCluster},
+		connect.Method{Spec: adminServiceGetLostBlockSpec(), Handler: adapter.getLostBlock},
+		connect.Method{Spec: adminServiceReopenShardSpec(), Handler: adapter.reopenShard},
 	)
 }
 
@@ -341,6 +369,14 @@ func (UnimplementedAdminServiceHandler) SealChain(context.Context, *v1.SealChain
 
 func (UnimplementedAdminServiceHandler) RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.RecoverCluster is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) GetLostBlock(context.Context, *v1.GetLostBlockRequest) (*v1.GetLostBlockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.GetLostBlock is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) ReopenShard(context.Context, *v1.ReopenShardRequest) (*v1.ChangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.ReopenShard is not implemented")
 }
 
 type adminServiceClient struct {
@@ -462,6 +498,22 @@ func (c *adminServiceClient) SealChain(ctx context.Context, req *v1.SealChainReq
 func (c *adminServiceClient) RecoverCluster(ctx context.Context, req *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
 	var res v1.RecoverClusterResponse
 	if err := c.client.CallUnary(ctx, adminServiceRecoverClusterSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) GetLostBlock(ctx context.Context, req *v1.GetLostBlockRequest) (*v1.GetLostBlockResponse, error) {
+	var res v1.GetLostBlockResponse
+	if err := c.client.CallUnary(ctx, adminServiceGetLostBlockSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) ReopenShard(ctx context.Context, req *v1.ReopenShardRequest) (*v1.ChangeResponse, error) {
+	var res v1.ChangeResponse
+	if err := c.client.CallUnary(ctx, adminServiceReopenShardSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -643,6 +695,30 @@ func (h adminServiceHandler) recoverCluster(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	res, err := h.svc.RecoverCluster(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) getLostBlock(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetLostBlockRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetLostBlock(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) reopenShard(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReopenShardRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReopenShard(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,95 @@
+package state_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+)
+
+func describeLostBlock(lost ledgertest.Block, loss block.Loss, current *state.State) state.LostBlock {
+	input := state.LostBlock{Header: &lost.Header, Loss: loss, Assets: current.ListAssets().ApplyHeader(&lost.Header)}
+	for _, segment := range lost.Body.Segments {
+		input.Segments = append(input.Segments, segment.InboxSegment)
+	}
+	for _, segment := range lost.Outbox {
+		for index := range segment.Credits {
+			input.Operations = block.AppendRecovered(input.Operations, &segment.Credits[index])
+		}
+	}
+	return input
+}
+
+// checkSubstitute requires that follower accepts the substitute of lost, and that neither a prover nor a changed copy passes.
+func checkSubstitute(t *testing.T, lost ledgertest.Block, body *block.Body, follower *state.Builder) {
+	t.Helper()
+	header, encoded := &lost.Header, body.Encode()
+	outbox, err := state.BuildOutbox(body, ledgertest.ShardCount)
+	requireNoError(t, err)
+	if block.HashBody(encoded) != header.BodyHash || outbox.ComputeRoot() != header.OutboxRoot {
+		t.Fatalf("the substitute at height %d does not have the body hash and the outbox of its header", lost.Entry.Height)
+	}
+	header.VisitAssets(func(asset block.AssetID, expected block.AssetTotals) {
+		if actual := body.Substitute.Assets.Get(asset); actual.Money-actual.Debt != expected.Money-expected.Debt || actual.AccountCount != expected.AccountCount {
+			t.Fatalf("at height %d asset %d has the totals %+v, expected the accounts and the net money of %+v", lost.Entry.Height, asset, actual, expected)
+		}
+	})
+	if state.VerifyBlock(header, encoded, lost.Witness) == nil {
+		t.Fatalf("a prover accepts the substitute at height %d", lost.Entry.Height)
+	}
+	if len(outbox) > 0 {
+		changed, err := block.DecodeBody(encoded)
+		requireNoError(t, err)
+		last := &changed.Operations[len(changed.Operations)-1]
+		if last.Amount++; len(last.Details.Legs) > 0 {
+			last.Details.Legs[0].Amount++
+		}
+		if state.NewBuilder(follower.State().Clone(), header.ChainID, 0, header.Number-1, header.ParentHash).FollowBlock(header, changed.Encode()) == nil {
+			t.Fatalf("a follower accepts a changed substitute at height %d", lost.Entry.Height)
+		}
+	}
+	requireNoError(t, follower.FollowBlock(header, encoded))
+}
+
+func TestSubstitutesKeepTheCreditsAndTheNextBlockIsProvable(t *testing.T) {
+	const lostCount = 6
+	chain, resumedCount := newRandomChain(t, 400), 0
+	var blocks [ledgertest.ShardCount][]ledgertest.Block
+	for _, ordered := range chain.Blocks {
+		blocks[ordered.Header.Shard] = append(blocks[ordered.Header.Shard], ordered)
+	}
+	for shard, own := range blocks {
+		original := ledgertest.NewGenesisState(block.ShardID(shard))
+		for ; len(own) >= lostCount; own = own[lostCount:] {
+			first := &own[0].Header
+			loss := block.Loss{FirstNumber: first.Number, FirstHeight: own[0].Entry.Height, FirstAssets: original.ListAssets()}
+			builder := state.NewBuilder(original.Clone(), chain.ChainID, own[lostCount-1].Header.Epoch+1, first.Number-1, first.ParentHash)
+			follower, isDecided := state.NewBuilder(original.Clone(), chain.ChainID, 0, first.Number-1, first.ParentHash), first.Format >= block.Format5
+			for _, lost := range own[:lostCount] {
+				if requireNoError(t, original.ApplyBody(lost.Body, nil)); !isDecided {
+					continue
+				}
+				body, err := builder.BuildSubstitute(describeLostBlock(lost, loss, builder.State()))
+				if isDecided = !errors.Is(err, state.ErrUndecidable); isDecided {
+					requireNoError(t, err)
+					checkSubstitute(t, lost, body, follower)
+				}
+			}
+			if !isDecided {
+				continue
+			}
+			builder.Configure(state.Settings{Format: block.NewestFormat})
+			builder.OpenBlock(builder.Timestamp())
+			next := builder.Seal()
+			requireNoError(t, errors.Join(state.VerifyBlock(&next.Header, next.EncodedBody, next.Witness), follower.FollowBlock(&next.Header, next.EncodedBody)))
+			if resumedCount++; next.Body.ResumedHeight != loss.FirstHeight || original.Clone().ApplyBody(next.Body, nil) == nil {
+				t.Fatalf("the next block resumes from height %d, expected %d and a refusal by the state of the lost blocks", next.Body.ResumedHeight, loss.FirstHeight)
+			}
+		}
+	}
+	if resumedCount < 20 {
+		t.Errorf("%d losses were decidable, expected at least 20", resumedCount)
+	}
+}
