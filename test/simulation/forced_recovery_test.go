@@ -58,7 +58,7 @@ func (b adminBackend) newRecoveryService() *admin.Service {
 		}
 	}
 	service.Recovery = admin.RecoveryBackend{
-		ChainID: b.chainID, GetKnownConfig: b.genesis.GetConfig, DrawRandom: b.Random.Uint64,
+		ChainID: b.chainID, GetKnownConfig: b.genesis.GetConfig, DrawRandom: b.Random.Uint64, Sources: b.getSubstitutionSources(),
 		OpenLocation: func(string) (objectstore.Store, error) { return b.location, nil },
 		RunRound: func(round forcedrecovery.Round, done func(forcedrecovery.Replies)) {
 			b.awaitCall(func(markDone func()) {

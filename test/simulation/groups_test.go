@@ -63,7 +63,9 @@ func (m *model) applyPosition(entry *block.Entry, operations []block.Operation, 
 	case operation.Result != block.ResultLinkedOperationFailed:
 		return fmt.Errorf("a member has result %s outside its group", operation.Result)
 	case hasRemoteMember(members, m.shardCount) && slices.ContainsFunc(members, m.mayBeRefused):
-	case !slices.ContainsFunc(members, func(member *block.Operation) bool { return m.records[member.Key()] != nil }):
+	case !slices.ContainsFunc(members, func(member *block.Operation) bool {
+		return m.records[member.Key()] != nil || m.lostKeys[member.Key()]
+	}):
 		return errors.New("a member is rejected alone, although no ID of its group has ended")
 	}
 	_, err := m.addRecord(entry, operation)
@@ -111,6 +113,7 @@ func (m *model) cloneFor(group []block.Operation) *model {
 	clone := *m
 	clone.accounts, clone.refundable, clone.shards = maps.Clone(m.accounts), maps.Clone(m.refundable), slices.Clone(m.shards)
 	clone.debitHistories, clone.diverted, clone.unrecorded = maps.Clone(m.debitHistories), maps.Clone(m.diverted), nil
+	clone.orphanedRefunds = maps.Clone(m.orphanedRefunds)
 	clone.records, clone.statements = map[block.Key]*record{}, map[block.AccountID][]statementLine{}
 	for index := range group {
 		if target := group[index].Details.Target; m.records[target] != nil {

@@ -26,7 +26,8 @@ type history struct {
 	attempts      []*attempt
 	attemptsByKey map[block.Key][]*attempt
 	// checks run once the model has replayed the whole chain.
-	checks []func(*model) error
+	checks    []func(*model) error
+	endedEras []endedEra
 }
 
 func newHistory() history {
@@ -127,18 +128,19 @@ func (s *simulation) observeNodes() block.Height {
 
 // checkHistory replays the observed chain on the model, and checks every answer against the result.
 func (s *simulation) checkHistory() error {
-	reference, err := s.replayChain()
+	models, err := s.replayEras()
 	if err != nil {
 		return err
 	}
-	for _, current := range s.attempts {
+	reference := models[len(models)-1]
+	for index, current := range s.attempts {
 		key := current.operation.Key()
 		siblings := s.attemptsByKey[key]
-		if err := reference.checkAttempt(current, siblings); err != nil {
+		if err := s.selectModels(models, index, func(era endedEra) int { return era.attemptCount }).checkAttempt(current, siblings); err != nil {
 			return err
 		}
 		for _, ordered := range []*record{reference.escrows[key], reference.records[key]} {
-			if ordered == nil || ordered.isDeadlineRecord() || current != siblings[0] {
+			if ordered == nil || ordered.isDeadlineRecord() || ordered.isRecovered || current != siblings[0] {
 				continue
 			}
 			if err := reference.checkCause(ordered, siblings); err != nil {
@@ -146,15 +148,16 @@ func (s *simulation) checkHistory() error {
 			}
 		}
 	}
-	for _, check := range s.checks {
-		if err := check(reference); err != nil {
+	for index, check := range s.checks {
+		if err := s.selectModels(models, index, func(era endedEra) int { return era.checkCount }).checkAny(check); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *simulation) replayChain() (*model, error) {
+// replayChain ends before a shard resumes after a loss that substitutes lacks.
+func (s *simulation) replayChain(substitutes map[block.Hash][]byte, lastCheckedHeight block.Height) (*model, error) {
 	reference, previous := newModel(s.shardCount, s.listGenesisAccounts()), &block.Entry{ChainHash: s.chainID}
 	reference.groups, reference.attemptsByKey = s.generator.groups, s.attemptsByKey
 	for height := block.Height(1); height <= max(s.observeNodes(), block.Height(len(s.entries))); height++ {
@@ -169,12 +172,24 @@ func (s *simulation) replayChain() (*model, error) {
 		if err != nil {
 			return nil, fmt.Errorf("P1: the body at height %d was never replicated: %w", height, err)
 		}
-		if err := reference.applyBlock(entry, body); err != nil {
+		if substitute, _ := block.DecodeBody(substitutes[entry.Header.BodyHash]); substitute != nil {
+			err, body = reference.applySubstitute(entry, substitute, body), substitute
+		} else if body.ResumedHeight != 0 && reference.shards[body.Shard].lostHash != entry.Header.ParentHash {
+			break
+		} else {
+			err = reference.applyBlock(entry, body)
+		}
+		if err != nil && height > lastCheckedHeight {
+			break
+		} else if err != nil {
 			return nil, fmt.Errorf("block %d of shard %d at height %d: %w", body.Number, body.Shard, height, err)
 		}
 		for index := range body.Operations {
 			operation := &body.Operations[index]
 			s.coverage["ordered: "+operation.Kind.String()+" "+operation.Result.String()]++
+			if operation.IsRecovered() {
+				s.coverage[fmt.Sprintf("recovered in stage %d: %s", operation.GetStage(), operation.Kind)]++
+			}
 			if stage := operation.GetStage(); stage != block.StageNone {
 				s.coverage[fmt.Sprintf("ordered in stage %d: %s %s", stage, operation.Kind, operation.Result)]++
 			}

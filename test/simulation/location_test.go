@@ -202,7 +202,7 @@ func (s *simulation) checkLocation() error {
 			return fmt.Errorf("read the location: %w", err)
 		}
 		if entry, _ := block.DecodeEntry(raw.GetEntry()); s.entries[entry.Height] == nil || *s.entries[entry.Height] != entry ||
-			!bytes.Equal(raw.GetBody(), s.bodies[entry.Header.BodyHash]) {
+			!bytes.Equal(raw.GetBody(), s.getLastBody(entry.Header.BodyHash)) {
 			return fmt.Errorf("the location has entry %+v, which the chain does not, or another body", entry)
 		}
 	}

@@ -73,7 +73,7 @@ func (m *model) newEscrowCredit(escrow *record) block.Credit {
 func (m *model) expectReturn(key block.Key) {
 	funding := m.escrows[key].operation
 	m.unrecorded = append(m.unrecorded, block.Operation{
-		Kind: block.KindReturnEscrow, From: funding.Details.EscrowAccount, To: key.From, Amount: funding.Amount, Details: &block.Details{Target: key},
+		Kind: block.KindReturnEscrow, From: funding.Details.EscrowAccount, To: key.From, Amount: funding.Amount - m.escrows[key].paidAmount, Details: &block.Details{Target: key},
 	})
 }
 

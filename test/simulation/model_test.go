@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,6 +35,12 @@ type model struct {
 	// escrows is described in model_escrows_test.go.
 	escrows       map[block.Key]*record
 	attemptsByKey map[block.Key][]*attempt
+	// partlyLostKeys has the splits and captures of which a credit has survived a loss, and the lost holds of those captures.
+	partlyLostKeys map[block.Key]bool
+	// lostKeys has those of the operations in lost blocks. Other shards may have acted on them, and callers may know their epochs.
+	lostKeys map[block.Key]bool
+	// orphanedRefunds sums the recovered refunds of each lost payment, until that is paid again.
+	orphanedRefunds map[payment]uint64
 }
 
 // modelAccount is what a read shows. balance includes incoming and held, and is negative for a debt.
@@ -62,6 +69,8 @@ type modelShard struct {
 	assets block.ShardAssets
 	// rules are those of the last block.
 	rules *block.LimitRules
+	// lostHash is that of the last block with a substitute. The elements of entries have the substitutes' roots.
+	lostHash block.Hash
 }
 
 type payment struct {
@@ -85,6 +94,9 @@ type record struct {
 	creditFields block.Fields
 	// isConsumed is set once the coordinator has an escrow.
 	isConsumed bool
+	// isRecovered marks the record of a substitute, and paidAmount is what substitutes have paid of an escrow.
+	isRecovered bool
+	paidAmount  uint64
 	// counted, for a hold or an escrow, has its parts in the debit counters.
 	counted countedParts
 	// changes has what a hold reserved after each capture, adjustment and ending.
@@ -96,7 +108,7 @@ func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 		shardCount: shardCount, accounts: maps.Clone(genesis),
 		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
 		statements: map[block.AccountID][]statementLine{}, debitHistories: map[block.AccountID]debitHistory{}, diverted: map[payment]modelDiversion{},
-		escrows: map[block.Key]*record{},
+		escrows: map[block.Key]*record{}, partlyLostKeys: map[block.Key]bool{}, lostKeys: map[block.Key]bool{}, orphanedRefunds: map[payment]uint64{},
 	}
 	for _, account := range genesis {
 		m.supply += account.balance
@@ -132,7 +144,7 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 	}
 	if header.Number > 1 {
 		parent := &shard.entries[header.Number-2].Header
-		if header.ParentHash != parent.Hash() || header.OldRoot != parent.NewRoot || header.Epoch < parent.Epoch || header.Timestamp < parent.Timestamp {
+		if header.ParentHash != parent.Hash() && header.ParentHash != shard.lostHash || header.OldRoot != parent.NewRoot || header.Epoch < parent.Epoch || header.Timestamp < parent.Timestamp {
 			return fmt.Errorf("P8: header %+v does not extend %+v", header, parent)
 		}
 	}
@@ -210,7 +222,11 @@ func (m *model) addRefundable(credit block.Credit) {
 		amount = details.RefundableAmount
 	}
 	if credit.Kind <= block.KindCapture && amount > 0 {
-		m.refundable[payment{credit.Key(), credit.To}] += amount
+		paid := payment{credit.Key(), credit.To}
+		deducted := min(amount, m.orphanedRefunds[paid])
+		if m.refundable[paid] += amount - deducted; deducted > 0 {
+			m.orphanedRefunds[paid] -= deducted
+		}
 	}
 }
 
@@ -224,6 +240,9 @@ func (m *model) addRecord(entry *block.Entry, operation *block.Operation) (*reco
 	case err != nil:
 		return nil, err
 	case operation.Kind == block.KindExpireHold:
+	case isPayout && m.partlyLostKeys[operation.Key()] && operation.Kind == block.KindCancel: // It returns what remains of the escrow.
+	case m.partlyLostKeys[operation.Key()]:
+		return nil, errors.New("its key is partly lost")
 	case earlier != nil:
 		return nil, fmt.Errorf("its key was already used at height %d", earlier.entry.Height)
 	case operation.HasFundedEscrow():

@@ -40,11 +40,12 @@ type timedReceipt struct {
 // checkAttempt checks the meaning of each receipt. siblings are all attempts with the same key.
 func (m *model) checkAttempt(current *attempt, siblings []*attempt) error {
 	for _, answer := range current.receipts {
-		var err error
-		switch answer.Status {
-		case receipt.StatusRefused:
+		isChecked, err := m.checkPartlyLost(current.operation.Key(), answer.Receipt)
+		switch status := answer.Status; {
+		case isChecked:
+		case status == receipt.StatusRefused:
 			err = m.checkRefusal(current, answer.Receipt, siblings)
-		case receipt.StatusNotFound:
+		case status == receipt.StatusNotFound:
 			err = errors.New("only a lookup can have this status")
 		default:
 			err = m.checkReceipt(current.operation, answer.Receipt, true)
@@ -99,6 +100,8 @@ func (m *model) checkReceipt(request *block.Operation, answer receipt.Receipt, i
 func (r *record) checkReceipt(request *block.Operation, answer receipt.Receipt, isSubmission bool) error {
 	header, operation := &r.entry.Header, getRequest(r.operation)
 	switch {
+	case r.isRecovered:
+		return r.checkRecoveredReceipt(request, answer, isSubmission)
 	case r.operation.HasFundedEscrow():
 		return errors.New("it names the block that has only funded an escrow")
 	case answer.Epoch != header.Epoch || answer.Number != header.Number || answer.Result != operation.Result ||
@@ -187,6 +190,9 @@ func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 
 // checkLookup checks the answer to a lookup. attempts are all submissions of its key.
 func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer receipt.Receipt, attempts []*attempt) error {
+	if isChecked, err := m.checkPartlyLost(lookup.Key, answer); isChecked {
+		return err
+	}
 	ordered := m.records[lookup.Key]
 	switch {
 	case answer.IsHoldWithUnknownEnding():
@@ -204,7 +210,7 @@ func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer recei
 		return fmt.Errorf("expected epoch %d", lookup.Epoch)
 	case answer.Status == receipt.StatusNotFound && m.escrows[lookup.Key] != nil && m.escrows[lookup.Key].entry.Height <= call.knownHeight:
 		return errors.New("P4: a member with an escrow is not found")
-	case answer.Status == receipt.StatusNotFound && lookup.Epoch != 0:
+	case answer.Status == receipt.StatusNotFound && lookup.Epoch != 0 && !m.lostKeys[lookup.Key]:
 		return errors.New("P4: an accepted operation is neither found nor reported dropped")
 	case answer.Status == receipt.StatusNotFound:
 		if ordered != nil && ordered.wasAcceptedBefore(call.startTime, attempts) {
@@ -224,7 +230,7 @@ func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer recei
 func (r *record) wasAcceptedBefore(deadline time.Duration, attempts []*attempt) bool {
 	return slices.ContainsFunc(attempts, func(current *attempt) bool {
 		return slices.ContainsFunc(current.receipts, func(answer timedReceipt) bool {
-			return answer.time < deadline && answer.Status.IsPending() && answer.Epoch == r.entry.Header.Epoch
+			return answer.time < deadline && answer.Status.IsPending() && answer.Shard == r.entry.Header.Shard && answer.Epoch == r.entry.Header.Epoch
 		})
 	})
 }

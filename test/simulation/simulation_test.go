@@ -192,7 +192,9 @@ func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Mes
 	case *wire.OrdererHeartbeat:
 		s.checkLedgerTime(from.Name, block.Timestamp(message.GetLedgerTime()))
 	case *wire.BlockBody:
-		s.bodies[block.HashBody(message.GetBody())] = message.GetBody()
+		if !block.IsSubstitute(message.GetBody()) {
+			s.bodies[block.HashBody(message.GetBody())] = message.GetBody()
+		}
 	}
 	return true
 }
