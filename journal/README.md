@@ -22,6 +22,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Copying a new replica's state before its history](state-first-copies.md)
 - [A dormant account's statement as the index grows](dormant-statements.md)
 - [Rebuilding a shard from the location](rebuilding-from-the-location.md)
+- [Continuing a shard whose last blocks are lost](lost-blocks.md)
 - [Time on a shard's loop](shard-loop-time.md)
 - [The leader's and the router's cost per transfer](leader-hot-path.md)
 - [400 million accounts](large-states.md)

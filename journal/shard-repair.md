@@ -13,7 +13,7 @@ The change needs a majority of the new replicas at the tip, which is the usual n
 
 One function takes the step for `remove`, `rebalance` and the [replacement of dead nodes](dead-nodes.md). A replica counts as failed only if it is both silent and draining, dead or lost, so a slow answer alone ends no epoch.
 
-**What remains.** A block is final once a majority has it, so the last survivor may lack the newest one. The repair then waits and names that block, which only a dead node's disk or the history location can supply.
+**What remains.** A block is final once a majority has it, so the last survivor may lack the newest one. The repair then waits and names that block, which only a dead node's disk or the history location can supply. Otherwise the operator can [discard it](lost-blocks.md).
 
 **Tests.** `TestShardThatLosesItsMajorityAfterASwapIsRepaired` was the expected failure, and its model counts the copies of every block after each change. `TestShardWithoutAMajorityIsRepairedByItself`
 and `TestRepairWaitsForTheTipAndIsCancelledWhenTheMajorityReturns` run the production code under load.
