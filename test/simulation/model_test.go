@@ -296,7 +296,7 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 		// checkAsOfHeight checks that the account is unknown.
 		rejectIf(operation.GetDetails().Resolved.UnknownPayee != 0, block.ResultUnknownPayee)
 		rejectIf(operation.GetDetails().Force && payee.closed && m.getShard(operation.To) == m.getShard(operation.GetDebitedAccount()) &&
-			int64(m.computeDebit(operation)) > int64(payee.incoming)-payee.balance, block.ResultExcessRepayment)
+			int64(m.computeDebit(operation)) > max(int64(payee.incoming)-payee.balance, 0), block.ResultExcessRepayment)
 	}
 	if operation.GetStage() == block.StagePayout {
 		rejectIf(entry.Header.Timestamp >= m.escrows[operation.Key()].getDeadline(), block.ResultExpired)
