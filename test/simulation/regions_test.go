@@ -67,7 +67,7 @@ func runRegionalCallers(t *testing.T, script func(*regionalCallers)) {
 	}
 }
 
-// The bounds are on simulated time. journal/three-regions.md derives them.
+// The bounds are on simulated time. journal/regions.md derives them.
 const (
 	// A payment waits for its block and for a proof that may take a fifth longer, and for the longest path: 35 ms to a
 	// leader in c, 30 to the ordering leader, 30 for the commit and 15 back to b. The rest is for batches and disks.

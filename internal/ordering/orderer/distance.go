@@ -8,7 +8,7 @@ import (
 )
 
 // An orderer's distance is what the links would add to a proposal from the farthest region if it led. It describes the
-// geography alone: neither load nor an outage changes it. See journal/three-regions.md.
+// geography alone: neither load nor an outage changes it. See journal/regions.md.
 
 const (
 	// A round trip below minRegionRoundTrip stays within a region, and counts as 0.

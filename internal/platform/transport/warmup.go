@@ -11,7 +11,7 @@ import (
 
 // A failover moves the log, the runs and the bodies to bulk connections that have carried nothing. Between regions, TCP's
 // slow start would then take over half a second. So an idle connection sends padding until its congestion window has grown.
-// See journal/three-regions.md.
+// See journal/regions.md.
 
 const (
 	// minWarmUpRoundTrip excludes the connections within a region.

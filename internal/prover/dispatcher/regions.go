@@ -6,7 +6,7 @@ import (
 )
 
 // A job has megabytes, and a worker in another region is reserved for a round trip even if its offer is declined. So jobs
-// stay in the region of the nearest provers while that has workers. See journal/three-regions.md.
+// stay in the region of the nearest provers while that has workers. See journal/regions.md.
 
 // minRegionDistance is the least difference between two provers' round trips that a busy node cannot cause by itself.
 const minRegionDistance = 15 * time.Millisecond
