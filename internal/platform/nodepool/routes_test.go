@@ -12,7 +12,7 @@ import (
 func TestReadsGoToNearNodesAndOperationsToLeaders(t *testing.T) {
 	// Node i leads shard i. The names of near nodes start with "a".
 	names := []string{"c1", "a1", "b1", "c2", "a2", "b2"}
-	roundTrips := map[string]time.Duration{"a1": 1, "a2": 8, "b1": 30, "b2": 31, "c1": 60, "c2": 60}
+	roundTrips := map[string]int{"a1": 1, "a2": 8, "b1": 30, "b2": 31, "c1": 60, "c2": 60}
 	for _, test := range []struct{ unavailable, avoided, expectedReaders, expectedLeaders string }{
 		{"", "", "a1 a1 a2 a1 a2 a2", "c1 a1 b1 c2 a2 b2"},
 		{"c1 c2", "", "a1 a1 a2 a1 a2 a2", "a1 a1 b1 a1 a2 b2"},
@@ -20,7 +20,7 @@ func TestReadsGoToNearNodesAndOperationsToLeaders(t *testing.T) {
 	} {
 		p := &Pool{byEndpoint: map[string]*Node{}}
 		for _, name := range names {
-			node := &Node{Endpoint: name, health: health{roundTrip: roundTrips[name] * time.Millisecond, isAvoided: name == test.avoided}}
+			node := &Node{Endpoint: name, health: health{roundTrip: time.Duration(roundTrips[name]) * time.Millisecond, isAvoided: name == test.avoided}}
 			if !strings.Contains(test.unavailable, name) {
 				node.available = t.Context()
 			}

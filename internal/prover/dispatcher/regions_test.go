@@ -15,8 +15,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// regionRoundTrips is indexed by the numbers of two processes modulo 3.
-var regionRoundTrips = [3][3]time.Duration{{0, 30, 60}, {30, 0, 70}, {60, 70, 0}}
+// regionRoundTrips is in milliseconds, and is indexed by the numbers of two processes modulo 3.
+var regionRoundTrips = [3][3]int{{0, 30, 60}, {30, 0, 70}, {60, 70, 0}}
 
 func getRegion(name string) int {
 	_, suffix, _ := strings.Cut(name, "-")
@@ -25,7 +25,7 @@ func getRegion(name string) int {
 }
 
 func getRoundTrip(from, to string) time.Duration {
-	return regionRoundTrips[getRegion(from)][getRegion(to)] * time.Millisecond
+	return time.Duration(regionRoundTrips[getRegion(from)][getRegion(to)]) * time.Millisecond
 }
 
 // regionalLoad describes 64 busy shards on 24 nodes, with provers of 8 workers on shared hosts in three regions.
