@@ -15,6 +15,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/deadnodes"
@@ -317,6 +318,29 @@ func TestCopyOfTheHistoryResumesAfterARestart(t *testing.T) {
 				s.network.Filter = s.observeMessage
 			}, copyStateFirst, func(p *parameters) { p.shardTuning.Store.SegmentBytes, p.localRetention = 1000, time.Hour })
 		})
+	}
+}
+
+func TestCopyBetweenRegionsTakesLargerChunks(t *testing.T) {
+	t.Parallel()
+	c := newZonedCluster(t, 3, 200*time.Millisecond, "a")
+	c.shardTuning.RepairGap, c.shardTuning.ChunkBytes = 1, 500
+	maxChunkBytes := 0
+	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		chunk, _ := message.(*wire.StoreChunk)
+		maxChunkBytes = max(maxChunkBytes, len(chunk.GetData()))
+		return c.observeMessage(from, to, message)
+	}
+	if err := c.run(func() {
+		c.requireRecovery()
+		c.growHistory()
+		c.emptyReplica(c.listReplicas(0)[2])
+		c.requireRecovery()
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if expected := chunked.MaxChunkScale * c.shardTuning.ChunkBytes; maxChunkBytes != expected {
+		t.Errorf("the largest chunk has %d bytes, expected %d", maxChunkBytes, expected)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	// in front of it, its source pauses for pauseRatio times that delay, up to maxPause.
 	pauseRatio = 4
 	maxPause   = 250 * time.Millisecond
+	// MaxChunkScale is the highest result of ComputeChunkScale.
+	MaxChunkScale = 8
 )
 
 // Window limits the chunks that a process's downloads have in progress: from each source, which protects that source's
@@ -38,7 +40,12 @@ type sourceState struct {
 	chunkLimit
 	// minTime is the time of the fastest full chunk.
 	minTime time.Duration
+	// isCongested means that the last chunk without another in front of it was late.
+	isCongested bool
 }
+
+// getAllowedDelay returns the time by which a chunk may exceed minTime.
+func (s *sourceState) getAllowedDelay() time.Duration { return targetDelay + s.minTime/jitterDivisor }
 
 type chunk struct {
 	source   *sourceState
@@ -117,8 +124,22 @@ func (w *Window) FinishDownload(priority Priority, source string, hasFailed bool
 	w.total.downloadCounts[priority]--
 }
 
+// ComputeChunkScale returns the multiple of the usual size that the next chunk from source should have. A download has one chunk
+// in flight, so only larger ones let it fill a long link. roundTrip is at most that of the link, and 0 for a short one.
+func (w *Window) ComputeChunkScale(source string, roundTrip time.Duration) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state := w.getSource(source)
+	if roundTrip == 0 || state.minTime == 0 || state.isCongested {
+		return 1
+	}
+	// A quarter of the allowed delay is left for jitter.
+	transmissionTime := max(state.minTime-roundTrip, time.Millisecond)
+	return min(1+int(state.getAllowedDelay()*3/4/transmissionTime), MaxChunkScale)
+}
+
 // Start runs request on loop once the window has room for a chunk from source. The chunk counts until finish is called
-// on loop, or for timeout. isFull says whether it has arrived with the full size, so that its time is comparable.
+// on loop, or for timeout. isFull says whether it has arrived with at least the usual size, so that its time is comparable.
 func (w *Window) Start(loop eventloop.Loop, priority Priority, source string, timeout time.Duration, request func(finish func(isFull bool))) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -150,7 +171,10 @@ func (w *Window) finishChunk(loop eventloop.Loop, finished *chunk, elapsed time.
 	source, isLate := finished.source, false
 	if isFull {
 		source.minTime = min(elapsed, cmp.Or(source.minTime, elapsed))
-		isLate = elapsed-source.minTime > targetDelay+source.minTime/jitterDivisor
+		isLate = elapsed-source.minTime > source.getAllowedDelay()
+		if finished.isFirst {
+			source.isCongested = isLate
+		}
 		source.adjust(isLate)
 		w.total.adjust(isLate)
 	}

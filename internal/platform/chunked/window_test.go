@@ -224,3 +224,43 @@ func TestBackgroundChunksWaitForForegroundOnes(t *testing.T) {
 		t.Errorf("the chunks started with the priorities %v, expected %v", actual, expected)
 	}
 }
+
+func TestOneDownloadScalesItsChunksToALongLink(t *testing.T) {
+	const duration, roundTrip = 20 * time.Second, 60 * time.Millisecond
+	for _, link := range []struct {
+		// chunkTime is that of the usual size, and laterChunkTime replaces it after the first second.
+		chunkTime, laterChunkTime time.Duration
+		expectedScale             int
+	}{
+		{400 * time.Microsecond, 400 * time.Microsecond, MaxChunkScale}, {4 * time.Millisecond, 4 * time.Millisecond, 5},
+		{40 * time.Millisecond, 40 * time.Millisecond, 1}, {time.Millisecond, 40 * time.Millisecond, 1},
+	} {
+		scheduler := simulator.NewScheduler(1)
+		loop := scheduler.NewProcess().NewLoop("downloads")
+		var window Window
+		scaleCounts := map[int]int{}
+		var download func()
+		download = func() {
+			window.Start(loop, Foreground, "peer", time.Second, func(finish func(bool)) {
+				scale, chunkTime := window.ComputeChunkScale("peer", roundTrip), link.chunkTime
+				if scheduler.Now() > time.Second {
+					scaleCounts[scale]++
+					chunkTime = link.laterChunkTime
+				}
+				loop.AfterFunc(roundTrip+time.Duration(scale)*chunkTime, func() {
+					finish(true)
+					download()
+				})
+			})
+		}
+		download()
+		scheduler.RunFor(duration)
+		expectedCount := scaleCounts[link.expectedScale]
+		if delete(scaleCounts, link.expectedScale); expectedCount == 0 || len(scaleCounts) > 1 || scaleCounts[MaxChunkScale] > 1 {
+			t.Errorf("link %v had %d chunks of the expected scale, and these others: %v", link, expectedCount, scaleCounts)
+		}
+		if scale := window.ComputeChunkScale("peer", 0); scale != 1 {
+			t.Errorf("a short link has the scale %d, expected 1", scale)
+		}
+	}
+}

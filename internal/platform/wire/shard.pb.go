@@ -906,7 +906,9 @@ type StoreChunkRequest struct {
 	// Whether the answer may be the state snapshot without the history before it. Set from cluster version 5 on.
 	AcceptsStateOnly bool `protobuf:"varint,6,opt,name=accepts_state_only,json=acceptsStateOnly,proto3" json:"accepts_state_only,omitempty"`
 	// Whether the recipient keeps its files for a later transfer. Set from cluster version 5 on.
-	IsResumable   bool `protobuf:"varint,7,opt,name=is_resumable,json=isResumable,proto3" json:"is_resumable,omitempty"`
+	IsResumable bool `protobuf:"varint,7,opt,name=is_resumable,json=isResumable,proto3" json:"is_resumable,omitempty"`
+	// The chunk may have this multiple of the usual size. Above 1 only from cluster version 5 on.
+	ChunkScale    uint32 `protobuf:"varint,8,opt,name=chunk_scale,json=chunkScale,proto3" json:"chunk_scale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +990,13 @@ func (x *StoreChunkRequest) GetIsResumable() bool {
 		return x.IsResumable
 	}
 	return false
+}
+
+func (x *StoreChunkRequest) GetChunkScale() uint32 {
+	if x != nil {
+		return x.ChunkScale
+	}
+	return 0
 }
 
 // StoreChunk answers a StoreChunkRequest.
@@ -2287,7 +2296,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"<\n" +
 	"\fBodyArchived\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf5\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x96\x02\n" +
 	"\x11StoreChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2297,7 +2306,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
 	"\fprobe_number\x18\x05 \x01(\x04R\vprobeNumber\x12,\n" +
 	"\x12accepts_state_only\x18\x06 \x01(\bR\x10acceptsStateOnly\x12!\n" +
-	"\fis_resumable\x18\a \x01(\bR\visResumable\"\xf2\x02\n" +
+	"\fis_resumable\x18\a \x01(\bR\visResumable\x12\x1f\n" +
+	"\vchunk_scale\x18\b \x01(\rR\n" +
+	"chunkScale\"\xf2\x02\n" +
 	"\n" +
 	"StoreChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +

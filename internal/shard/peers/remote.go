@@ -71,7 +71,8 @@ func (r *remote) recordHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duratio
 	if echo := time.Duration(heartbeat.GetEchoMicros()) * time.Microsecond; echo != 0 {
 		r.mutual.Observe()
 		r.roundTrip.Observe(max(0, now-echo))
-		if sample := max(time.Microsecond, now-echo); r.shortestRoundTrip == 0 || sample < r.shortestRoundTrip {
+		// An echo from the future is that of this node's previous start.
+		if sample := max(time.Microsecond, now-echo); echo <= now && (r.shortestRoundTrip == 0 || sample < r.shortestRoundTrip) {
 			r.shortestRoundTrip = sample
 		}
 	}

@@ -3,12 +3,16 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
@@ -76,7 +80,7 @@ func (d *downloader) tryStartDownload(candidates []string, acceptsStateOnly bool
 		RequestChunk: func(id uint64, cursor chunkCursor, probeNumber uint64) {
 			env.Network.Send(source, &wire.StoreChunkRequest{
 				Shard: uint32(env.Shard), TransferId: id, FileIndex: cursor.fileIndex, Offset: cursor.offset, ProbeNumber: probeNumber,
-				AcceptsStateOnly: acceptsStateOnly, IsResumable: d.priority == chunked.Background,
+				AcceptsStateOnly: acceptsStateOnly, IsResumable: d.priority == chunked.Background, ChunkScale: d.computeChunkScale(source),
 			})
 		},
 		OnTimeout: func() {
@@ -85,6 +89,16 @@ func (d *downloader) tryStartDownload(candidates []string, acceptsStateOnly bool
 		},
 	})}
 	return source, true
+}
+
+func (d *downloader) computeChunkScale(source string) uint32 {
+	members := d.env.listPeers()
+	index := slices.IndexFunc(members, func(member peers.Member) bool { return member.Name == source })
+	if index < 0 || chain.GetActiveVersion(d.env.view.Config) < version.V5 {
+		return 0
+	}
+	// An allowance is at most half of the shortest round trip.
+	return uint32(d.env.CopyWindow.ComputeChunkScale(source, 2*members[index].Allowance))
 }
 
 // abortDownload ends the download, if any, unless a chunk is being written.
@@ -165,7 +179,7 @@ func (d *downloader) startWrite(current *storeDownload, chunk *wire.StoreChunk) 
 		}
 		current.isWriting, current.writeErr = false, errors.Join(spaceErr, err)
 		current.nextCursor.fileIndex += uint32(skippedCount)
-		current.finishChunk(len(chunk.GetData()) == env.Tuning.ChunkBytes)
+		current.finishChunk(len(chunk.GetData()) >= env.Tuning.ChunkBytes)
 		env.Metrics.copiedBytes.Add(float64(len(chunk.GetData())))
 		switch {
 		case env.isClosed:

@@ -162,11 +162,12 @@ func (s *supplier) sendChunk(to string, current *upload, request *wire.StoreChun
 	if request.GetOffset() < 0 || request.GetOffset() > file.Size {
 		return
 	}
+	chunkBytes := int64(s.env.Tuning.ChunkBytes) * int64(min(max(request.GetChunkScale(), 1), chunked.MaxChunkScale))
 	chunk := &wire.StoreChunk{
 		Shard: uint32(s.env.Shard), TransferId: request.GetTransferId(), FileSetId: current.id,
 		FileIndex: request.GetFileIndex(), Offset: request.GetOffset(), FileCount: uint32(len(files.Files)),
 		FileName: file.Name, FileSize: file.Size, TipNumber: uint64(files.Tip.Header.Number),
-		Data: make([]byte, min(int64(s.env.Tuning.ChunkBytes), file.Size-request.GetOffset())),
+		Data: make([]byte, min(chunkBytes, file.Size-request.GetOffset())),
 	}
 	chunk.RemainingBytes = -request.GetOffset()
 	for _, later := range files.Files[request.GetFileIndex():] {
