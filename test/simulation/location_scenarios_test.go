@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -151,7 +152,7 @@ func TestReplicaWhoseCopyOutlastsTheRetentionCatchesUp(t *testing.T) {
 }
 
 func slowDownCopies(p *parameters) {
-	p.localRetention, p.callInterval, p.shardTuning.ChunkBytes = 0, 40*time.Millisecond, 200
+	p.localRetention, p.callInterval, p.shardTuning.ChunkBytes = 0, 40*time.Millisecond, 200/chunked.MaxChunkScale
 }
 
 func TestReplicaThatCannotReadTheLocationCopiesAgain(t *testing.T) {
