@@ -87,39 +87,48 @@ func (p *Pool) Submit(job *Job) bool {
 		return false
 	}
 	current.queue.Push(job.Caller, job, 1)
-	p.startJobs(current)
+	if next := current.takeJob(); next != nil {
+		next.Loop.Go(func() { p.runJobs(current, next) }, nil)
+	}
 	return true
 }
 
-// startJobs requires the mutex.
-func (p *Pool) startJobs(current *class) {
+// takeJob gives a slot to the next job that can have one, or returns nil. It requires Pool.mutex.
+func (c *class) takeJob() *Job {
 	hasSlot := func(caller string) bool {
 		count := 0
-		for _, job := range current.running {
+		for _, job := range c.running {
 			if job.Caller == caller {
 				count++
 			}
 		}
-		return count < current.slotsPerCaller
+		return count < c.slotsPerCaller
 	}
-	for len(current.running) < 2*current.slotsPerCaller {
-		job, exists := current.queue.Pop(hasSlot)
+	for len(c.running) < 2*c.slotsPerCaller {
+		job, exists := c.queue.Pop(hasSlot)
 		if !exists {
-			return
+			break
 		}
 		if !job.isCancelled.Load() {
-			job.startTime, current.running = job.Loop.Now(), append(current.running, job)
-			job.Loop.Go(func() { p.runJob(current, job) }, job.Done)
+			job.startTime, c.running = job.Loop.Now(), append(c.running, job)
+			return job
 		}
 	}
+	return nil
 }
 
-func (p *Pool) runJob(current *class, job *Job) {
-	job.Work()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	current.running = slices.DeleteFunc(current.running, func(other *Job) bool { return other == job })
-	p.startJobs(current)
+// runJobs runs job, and then each job that gets its slot. A goroutine for each would hold the slot while it waits for a core,
+// which on a busy node takes a hundred times longer than a cached read.
+func (p *Pool) runJobs(current *class, job *Job) {
+	for job != nil {
+		job.Work()
+		finished := job
+		p.mutex.Lock()
+		current.running = slices.DeleteFunc(current.running, func(other *Job) bool { return other == finished })
+		job = current.takeJob()
+		p.mutex.Unlock()
+		finished.Loop.Post(finished.Done)
+	}
 }
 
 // GetStallTime returns the age of the oldest job that has exceeded its Timeout, or 0.

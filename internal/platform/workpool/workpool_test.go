@@ -10,11 +10,27 @@ import (
 // manualLoop runs started work when the test says so.
 type manualLoop struct {
 	eventloop.Loop
-	started []func()
+	started   []func()
+	postCount int
 }
 
 func (l *manualLoop) Now() time.Time    { return time.Time{} }
 func (l *manualLoop) Go(work, _ func()) { l.started = append(l.started, work) }
+func (l *manualLoop) Post(func())       { l.postCount++ }
+
+func TestQueuedJobsDoNotEachWaitForACore(t *testing.T) {
+	const jobCount = 1000
+	pool, loop, runCount := New(8), new(manualLoop), 0
+	for range jobCount {
+		pool.Submit(&Job{Class: ClassPayment, Loop: loop, Work: func() { runCount++ }})
+	}
+	loop.started[0]()
+	// The other goroutine holds one job.
+	if len(loop.started) != 2 || runCount != jobCount-1 || loop.postCount != runCount {
+		t.Errorf("the first of %d goroutines has run %d jobs and posted %d results, expected 2 goroutines and %d of each",
+			len(loop.started), runCount, loop.postCount, jobCount-1)
+	}
+}
 
 func TestHungCallerDelaysNoOtherCallerOrClass(t *testing.T) {
 	pool, loop, runCounts := New(4), new(manualLoop), map[string]int{}
