@@ -17,6 +17,8 @@ const (
 	minBackoff = time.Millisecond
 	// maxBackoffDoublings limits the delay between attempts to about 128 ms.
 	maxBackoffDoublings = 7
+	// From the second refusal on, the delay grows from minRefusalBackoff to about a second.
+	minRefusalBackoff, maxRefusalDoublings = 125 * time.Millisecond, 3
 	// lastAnswerTimeout is how long an open call may continue after its node has refused the token of a probe.
 	lastAnswerTimeout = 15 * time.Second
 )
@@ -45,6 +47,18 @@ func ComputeBackoff(failureCount int) time.Duration {
 	return rpc.AddJitter(minBackoff << min(failureCount, maxBackoffDoublings))
 }
 
+// computeRefusalBackoff returns the delay after refusalCount refusals of one call. Another node is tried at once. If that
+// refuses too, the cluster is overloaded, and quick resends would multiply its load.
+func computeRefusalBackoff(refusalCount int) time.Duration {
+	if refusalCount < 2 {
+		return 0
+	}
+	return rpc.AddJitter(minRefusalBackoff << min(refusalCount-2, maxRefusalDoublings))
+}
+
+// isRefusal reports whether err is the answer of a node at one of its limits.
+func isRefusal(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }
+
 // Call runs request once. Its context is cancelled if the node stops being available.
 func (t Target) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -72,7 +86,7 @@ func (t Target) Submit(deadline time.Time, isSmall bool, request func(context.Co
 		client = optional.client
 	}
 	if err := t.runRequest(ctx, client, request); err != nil {
-		if usesOptional && !IsPermanent(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+		if usesOptional && !IsPermanent(err) && !isRefusal(err) {
 			optional.isReachable.Store(false)
 		}
 		return cmp.Or(t.CheckAvailable(), err)
@@ -92,7 +106,7 @@ func (t Target) runRequest(ctx context.Context, client *connect.Client, request 
 	t.AddRequests(1)
 	defer t.AddRequests(-1)
 	err := request(ctx, client)
-	if err == nil {
+	if err == nil || isRefusal(err) {
 		t.RecordAnswer()
 	}
 	return err
@@ -107,6 +121,7 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 ) error {
 	var failedNode *Node
 	var triedNodes []*Node
+	var refusalCount int
 	lastError, startedAt := ErrNoNode, time.Now()
 	for failureCount := 0; ; failureCount++ {
 		routes, err := p.GetRoutes(startedAt)
@@ -125,7 +140,9 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 			if err = target.Call(ctx, request); err == nil || IsPermanent(err) {
 				return err
 			}
-			if ctx.Err() == nil {
+			if isRefusal(err) {
+				refusalCount++
+			} else if ctx.Err() == nil {
 				p.ReportFailure(target.Node)
 			}
 			if cause := target.CheckAvailable(); cause != nil && ctx.Err() == nil && errors.Is(err, context.Canceled) {
@@ -143,7 +160,7 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 			return lastError
 		}
 		select {
-		case <-time.After(ComputeBackoff(failureCount)):
+		case <-time.After(max(ComputeBackoff(failureCount), computeRefusalBackoff(refusalCount))):
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ctx.Err(), lastError)
 		}

@@ -101,3 +101,23 @@ func TestCallTriesEveryNodeBeforeItRepeatsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedCallTriesAnotherNodeAtOnceAndThenBacksOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &Node{Endpoint: "https://node-1"}
+		p := &Pool{ctx: t.Context(), nodes: []*Node{node}}
+		p.routes.Store(&Routes{Targets: []Target{{Node: node, Available: t.Context()}}, readers: []int{0}})
+		var attemptTimes []time.Duration
+		start := time.Now()
+		_ = p.Call(t.Context(), 0, 5*time.Second, func(context.Context, *connect.Client) error { // It fails with the last refusal.
+			attemptTimes = append(attemptTimes, time.Since(start))
+			return connect.NewError(connect.CodeResourceExhausted, "this node is short of CPU")
+		})
+		if len(attemptTimes) > 10 || attemptTimes[1] > 2*minBackoff {
+			t.Errorf("the attempts came after %v, expected the second at once and at most 10", attemptTimes)
+		}
+		if !node.answered.Load() {
+			t.Error("the refusals did not count as answers, so the monitor would cancel the node's open calls")
+		}
+	})
+}
