@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 )
 
@@ -15,6 +16,9 @@ type fakeLoop struct {
 	// tasks starts with the running one.
 	tasks []func()
 }
+
+func (*fakeNode) GetForwardMeter() *congestion.Meter      { return nil }
+func (*recordingNode) GetForwardMeter() *congestion.Meter { return nil }
 
 func (*fakeNode) NewLoop(string) eventloop.Loop      { return new(fakeLoop) }
 func (*recordingNode) NewLoop(string) eventloop.Loop { return new(fakeLoop) }

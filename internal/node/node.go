@@ -21,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -86,6 +87,7 @@ type Node struct {
 	linking      linking.Routes
 	routingLoops []*routingLoop
 	routingPacer *submissionPacer
+	forwardMeter *congestion.Meter
 
 	// newestUpdate belongs to the ordering client's loop, and reportPolls to loop.
 	newestUpdate *linkedUpdate
@@ -154,6 +156,9 @@ func (n *Node) Ordering() *client.Client { return n.ordering }
 
 // Dispatcher returns the node's client of the provers.
 func (n *Node) Dispatcher() *dispatcher.Dispatcher { return n.dispatcher }
+
+// GetForwardMeter returns the meter of the operations that await their leader's answer.
+func (n *Node) GetForwardMeter() *congestion.Meter { return n.forwardMeter }
 
 // HandleMessage is the node's wire.Handler.
 func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {

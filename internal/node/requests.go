@@ -18,6 +18,7 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 // routeOperations is linking.Routes.Route.
 func (n *Node) routeOperations(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
 	now := n.loop.Now()
+	n.forwardMeter.StartRequest(now, len(operations))
 	interval := n.routingPacer.chooseInterval(now, len(operations), len(n.hosts), options.Wait)
 	if interval > 0 {
 		deliver = n.routingPacer.trackCall(len(operations), deliver)

@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/fairqueue"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -22,6 +23,9 @@ const (
 	coresPerRoutingLoop = 4
 	// routedOperationsPerTask is well under a millisecond of work.
 	routedOperationsPerTask = 1024
+	// targetForwardTime bounds the time from an operation's arrival to its leader's answer on a saturated cluster. It is
+	// several round trips between regions, and above the target of reads, which are thus refused first.
+	targetForwardTime = 400 * time.Millisecond
 )
 
 // routingLoop runs the routers of several shards, apart from every replica's loop. So a shard that is busy or stuck
@@ -58,12 +62,13 @@ func (n *Node) createRoutes() {
 		current.chainLoop = newChainLoop(n, "router", current.applyUpdate, current.flushForwards)
 		n.routingLoops = append(n.routingLoops, current)
 	}
+	n.forwardMeter = congestion.NewMeter(n.loop.Now(), targetForwardTime)
 	n.routingPacer = &submissionPacer{loop: n.loop, release: n.routeQueuedSubmissions}
 	for shard := range int(n.options.Genesis.GetShardCount()) {
 		loop := n.routingLoops[shard%len(n.routingLoops)]
 		created := router.New(router.Options{
 			Name: n.options.Name, Incarnation: n.incarnation, Shard: block.ShardID(shard), Loop: loop, Network: n.network,
-			Chain: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking,
+			Chain: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking, Meter: n.forwardMeter,
 			GetStepDelay: n.ordering.GetStepDelay, ListImpairedNodes: func() []string { return n.monitor.GetCondition().ImpairedNodes },
 			OnOverload: func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
 		})
@@ -123,7 +128,7 @@ func (n *Node) routeQueuedSubmissions() {
 
 // routeSubmissions handles the next submissions, and returns to the end of the loop's queue for the rest.
 func (l *routingLoop) routeSubmissions() {
-	for routedCount, now := 0, l.Now(); routedCount < routedOperationsPerTask; {
+	for routedCount := 0; routedCount < routedOperationsPerTask; {
 		l.mutex.Lock()
 		item, exists := l.submissions.Pop(nil)
 		l.isPosted = exists
@@ -131,9 +136,8 @@ func (l *routingLoop) routeSubmissions() {
 		if !exists {
 			return
 		}
-		item.options.Timeout -= max(0, now.Sub(item.arrivalTime))
 		l.RecordWork(len(item.operations))
-		item.router.Submit(item.operations, item.indexes, item.options, item.deliver)
+		item.router.Submit(item.arrivalTime, item.operations, item.indexes, item.options, item.deliver)
 		routedCount += len(item.operations)
 	}
 	l.Post(l.routeSubmissions)

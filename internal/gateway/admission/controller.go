@@ -8,6 +8,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 )
 
 // Controller connects a node's Policy to the clock, the scheduler and the metrics.
@@ -45,6 +47,11 @@ func (c *Controller) SetMemoryLimit(bytes int64) { c.policy.memory.limitBytes.St
 // SetProverMeter sets Meter.GetProverWait. It must precede the first call.
 func (c *Controller) SetProverMeter(getWait func() time.Duration) {
 	c.policy.meter.GetProverWait = getWait
+}
+
+// SetCongestionMeters sets the meters of the node's forwards and of its point reads. It must precede the first call.
+func (c *Controller) SetCongestionMeters(forwards, reads *congestion.Meter) {
+	c.policy.forwards, c.policy.reads = forwards, reads
 }
 
 // ErrOverload is the error of a call that ShouldShed refuses.

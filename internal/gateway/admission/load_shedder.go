@@ -25,6 +25,9 @@ const (
 type delays struct {
 	// queue is the time for which a call has waited in its socket, and core the wait of a goroutine for a core.
 	queue, core time.Duration
+	// isWindowFull means that the cores are busy, and admitted work of this kind exceeds the window of its congestion.Meter. It
+	// then waits on this node's loops or at its peers, where neither delay shows it.
+	isWindowFull bool
 }
 
 // shedLimits say when a loadShedder refuses. The rates are for each core, and are admitted at any delay.
@@ -32,6 +35,8 @@ type shedLimits struct {
 	targets delays
 	// minRate replaces guaranteedRate once the wait for a core has been above severeCoreWait for graceTime.
 	guaranteedRate, minRate float64
+	// probeRate replaces both for recoveryTime after a full window, which proves that the cluster cannot serve them.
+	probeRate float64
 	// burst is admitted beyond that at the start of an overload. It covers the resends of a failover.
 	burst float64
 }
@@ -39,8 +44,8 @@ type shedLimits struct {
 // Reads have the lower targets, so they are shed first, and operations only if that is not enough. If even the refusals saturate a
 // node, flow control holds back calls while payments continue.
 var (
-	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 256}
-	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 8192}
+	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 25, 256}
+	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 500, 8192}
 )
 
 // loadShedder bounds a node's queues by their delay. During an overload it refuses new work whenever a delay is above its
@@ -55,6 +60,8 @@ type loadShedder struct {
 	excess, coreExcess excessPeriod
 	// overloadEnd lies ahead during an overload.
 	overloadEnd time.Time
+	// probeEnd lies ahead while probeRate applies.
+	probeEnd time.Time
 	// guaranteed meters the guaranteed rate during an overload.
 	guaranteed bucket
 	// total is the admitted rate of all tokens, and heaviest the highest of any one.
@@ -88,13 +95,18 @@ func (r *recentRate) decay(now time.Time) float64 {
 }
 
 func (l *shedLimits) isExceeded(current delays) bool {
-	return current.queue > l.targets.queue || current.core > l.targets.core
+	return current.isWindowFull || current.queue > l.targets.queue || current.core > l.targets.core
 }
 
 // observeDelays reports whether the node is overloaded, and a delay is above its target.
 func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
 	if current.core > severeCoreWait {
 		s.coreExcess.extend(now, current.core)
+	}
+	if current.isWindowFull {
+		// The congestion has already lasted, so it gets no further burst.
+		s.overloadEnd, s.probeEnd = now.Add(recoveryTime), now.Add(recoveryTime)
+		s.guaranteed.deficit = max(s.guaranteed.deficit, s.limits.burst*s.coreCount)
 	}
 	if s.limits.isExceeded(current) {
 		s.excess.extend(now, max(current.queue, current.core))
@@ -109,11 +121,18 @@ func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
 	return s.overloadEnd.Sub(now) > recoveryTime/2 && current.core > spareCoreWait
 }
 
+func (s *loadShedder) getGuaranteedRate(now time.Time) float64 {
+	if now.Before(s.probeEnd) {
+		return s.limits.probeRate
+	}
+	return s.limits.guaranteedRate
+}
+
 // isAboveShare reports whether the token whose admitted rate is load may be refused.
 func (s *loadShedder) isAboveShare(now time.Time, load *recentRate) bool {
-	guaranteedRate := s.limits.guaranteedRate
+	guaranteedRate := s.getGuaranteedRate(now)
 	if s.coreExcess.end.Sub(s.coreExcess.start) >= graceTime && now.Sub(s.coreExcess.end) <= maxExcessGap {
-		guaranteedRate = s.limits.minRate
+		guaranteedRate = min(guaranteedRate, s.limits.minRate)
 	}
 	s.guaranteed.refill(now, guaranteedRate*s.coreCount)
 	return s.guaranteed.deficit > s.limits.burst*s.coreCount && 2*load.decay(now) >= s.heaviest.decay(now)
@@ -121,7 +140,7 @@ func (s *loadShedder) isAboveShare(now time.Time, load *recentRate) bool {
 
 // canShedMore reports whether the admitted rate is still well above the guaranteed one.
 func (s *loadShedder) canShedMore(now time.Time) bool {
-	return s.total.decay(now) > 2*s.limits.guaranteedRate*s.coreCount
+	return s.total.decay(now) > 2*s.getGuaranteedRate(now)*s.coreCount
 }
 
 // recordWork counts admitted work of the token whose rate is load.

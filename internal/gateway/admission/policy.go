@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 )
 
 // Waste is the CPU time that a token's calls take without a result. These are its estimated costs.
@@ -35,6 +37,8 @@ const (
 	largeRequestsPerCore = 2
 	// elementsPerRead further elements of a read take as much CPU time as its call.
 	elementsPerRead = 16
+	// busyTime is how long the cores count as busy after goroutines have waited for them.
+	busyTime = 4 * time.Second
 	// activityWindow is how long a token counts as paying after its last submission.
 	activityWindow = 5 * time.Second
 )
@@ -94,7 +98,7 @@ type Meter struct {
 //
 //   - Memory: every call, request, page and open operation holds bytes of one budget (memoryShare).
 //   - Rate: a token may have a configured limit.
-//   - CPU: while calls or goroutines wait too long, the heaviest tokens' reads and then their operations are refused (loadShedder).
+//   - CPU: while calls, goroutines or admitted requests wait too long, the heaviest tokens' reads and then their operations are refused (loadShedder).
 //   - Surges: beside other tokens, a token gets far more than its usual rate only from spare capacity (surgeLimiter).
 //   - Waste: a refusal is quick, but not free. A token that wastes over wasteRatio of the node gets its refusals
 //     and the receipts of its resends later, which slows a caller that repeats them in a loop.
@@ -102,6 +106,9 @@ type Policy struct {
 	coreCount float64
 	meter     Meter
 	memory    memoryBudget
+	// forwards and reads may be nil. busyEnd, in Unix nanoseconds, lies up to busyTime after the last wait above spareCoreWait.
+	forwards, reads *congestion.Meter
+	busyEnd         atomic.Int64
 	// accounts maps a token's name to its *account.
 	accounts sync.Map
 
@@ -146,11 +153,23 @@ func (p *Policy) getAccount(name string) *account {
 
 // ShouldShed reports whether to refuse a new call, which has waited for queueDelay, before its request is read.
 func (p *Policy) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
-	current := delays{queue: queueDelay, core: p.meter.GetCoreWait()}
+	current := p.measureDelays(now, class, queueDelay)
 	if class.isSheddableRead() {
 		return p.shouldShedRead(now, token, current)
 	}
 	return class == ClassPayment && operationLimits.isExceeded(current) && p.shouldShedSubmission(now, token, current)
+}
+
+// measureDelays returns the delays for a call of class. Reads also yield to the window of operations.
+func (p *Policy) measureDelays(now time.Time, class Class, queueDelay time.Duration) delays {
+	current := delays{queue: queueDelay, core: p.meter.GetCoreWait()}
+	// Requests are also late on slow links and disks, where refusing others would gain nothing.
+	wasBusy := p.busyEnd.Load() > now.UnixNano()
+	if current.core > spareCoreWait && p.busyEnd.Load() < now.Add(busyTime/2).UnixNano() {
+		p.busyEnd.Store(now.Add(busyTime).UnixNano())
+	}
+	current.isWindowFull = wasBusy && (p.forwards.IsFull(now) || class.isSheddableRead() && p.reads.IsFull(now))
+	return current
 }
 
 func (p *Policy) shouldShedRead(now time.Time, token Token, current delays) bool {
@@ -249,7 +268,7 @@ func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPr
 	if p.isSurging(now, payer) {
 		return Decision{Cause: CauseSurge, RetryAfter: retryAfterOverload}
 	}
-	if decision.Count > 0 && p.shouldShedOperations(now, payer, delays{core: p.meter.GetCoreWait()}) {
+	if decision.Count > 0 && p.shouldShedOperations(now, payer, p.measureDelays(now, ClassPayment, 0)) {
 		return Decision{Cause: CauseCPU, RetryAfter: retryAfterOverload}
 	}
 	p.operationShedder.recordWork(now, &payer.operationLoad, float64(decision.Count))

@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -17,6 +18,7 @@ import (
 
 // Node is the part of *node.Node that the gateway uses.
 type Node interface {
+	GetForwardMeter() *congestion.Meter
 	Name() string
 	Genesis() *wire.Genesis
 	NewLoop(name string) eventloop.Loop

@@ -59,7 +59,7 @@ type typedCall[In, Out any] struct {
 
 func (m *merger[In, Out]) newCall(inputs []In, selector Height, options query.Options, done func(*typedCall[In, Out])) *typedCall[In, Out] {
 	c := &typedCall[In, Out]{
-		callHeader: callHeader{options: options, selector: selector}, merger: m, inputs: inputs, isExclusive: len(inputs) > maxMergedElements, done: done,
+		callHeader: callHeader{options: options, selector: selector, elementCount: len(inputs)}, merger: m, inputs: inputs, isExclusive: len(inputs) > maxMergedElements, done: done,
 	}
 	c.outputs = c.singleOutput[:]
 	if len(inputs) != 1 {

@@ -36,7 +36,8 @@ const (
 func (q *callQueue) addCall(queued call, timeout time.Duration) {
 	loop, header := q.reader.loop, queued.getHeader()
 	now := loop.Now()
-	header.queue, header.deadline = q, now.Add(timeout)
+	header.queue, header.startTime, header.deadline = q, now, now.Add(timeout)
+	q.reader.meter.StartRequest(now, header.elementCount)
 	q.mutex.Lock()
 	q.calls = append(q.calls, queued)
 	q.pacer.QueueCall()

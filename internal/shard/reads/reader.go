@@ -18,6 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -26,6 +27,8 @@ import (
 const (
 	// MaxTimeout limits a read, apart from its wait for the confirmation of a closure. It covers a failover of either kind.
 	MaxTimeout = 5 * time.Second
+	// targetCallTime bounds the latency of a call on a saturated cluster. It covers a confirmation and the slowest of many shards.
+	targetCallTime = 300 * time.Millisecond
 	// A call waits for others for at most baseBatchInterval, plus requestInterval for each shard request of the previous batch,
 	// and maxBatchInterval in all. A confirmation costs about 0.4 ms of CPU time, and a request 10 to 100 µs.
 	baseBatchInterval = 3 * time.Millisecond
@@ -75,6 +78,7 @@ type Reader struct {
 	shards     Shards
 	chain      Chain
 	shardCount int
+	meter      *congestion.Meter
 
 	// paced has the new calls. immediate has those that follow from a shard's answer, which has already gathered them.
 	paced, immediate callQueue
@@ -111,10 +115,11 @@ type call interface {
 }
 
 type callHeader struct {
-	queue    *callQueue
-	options  query.Options
-	deadline time.Time
-	selector Height
+	queue               *callQueue
+	options             query.Options
+	selector            Height
+	elementCount        int
+	startTime, deadline time.Time
 	// height is set when the call starts.
 	height block.Height
 	err    error
@@ -131,13 +136,16 @@ func (h *callHeader) getContextError() error {
 
 // New returns the reader of a node with shardCount shards.
 func New(loop eventloop.Loop, shards Shards, chain Chain, shardCount int) *Reader {
-	r := &Reader{loop: loop, shards: shards, chain: chain, shardCount: shardCount}
+	r := &Reader{loop: loop, shards: shards, chain: chain, shardCount: shardCount, meter: congestion.NewMeter(loop.Now(), targetCallTime)}
 	r.paced.reader, r.paced.computeInterval = r, r.computeBatchInterval
 	r.paced.pacer.IntervalPerCall = client.ReadIntervalPerCall
 	r.immediate.reader, r.immediate.computeInterval = r, func() time.Duration { return 0 }
 	r.createMergers()
 	return r
 }
+
+// GetMeter returns the meter of the open calls.
+func (r *Reader) GetMeter() *congestion.Meter { return r.meter }
 
 func (r *Reader) computeBatchInterval() time.Duration {
 	interval := min(baseBatchInterval+time.Duration(r.requestCount)*requestInterval, maxBatchInterval)
@@ -195,7 +203,9 @@ func (r *Reader) startCalls(calls []call) {
 }
 
 func (r *Reader) finishCall(finished call) {
-	finished.getHeader().queue.finishCall()
+	header := finished.getHeader()
+	header.queue.finishCall()
+	r.meter.FinishRequest(header.startTime, r.loop.Now(), header.elementCount)
 	finished.finish()
 }
 

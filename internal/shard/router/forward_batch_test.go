@@ -20,7 +20,7 @@ func TestForwardsShareARequestOnlyWithTheSamePermissionsAndEpoch(t *testing.T) {
 	r.status, r.config = &chain.ShardStatus{Epoch: 1, Leader: "first"}, &wire.Config{ActiveVersion: version.V5}
 	submit := func(operationCount int, options receipt.Options) {
 		options.Timeout += TickInterval
-		r.Submit(make([]block.Operation, operationCount), make([]int32, operationCount), options, func([]receipt.Update) {})
+		r.Submit(r.Loop.Now(), make([]block.Operation, operationCount), make([]int32, operationCount), options, func([]receipt.Update) {})
 	}
 	submit(1, receipt.Options{Caller: "a", Timeout: time.Second})
 	submit(2, receipt.Options{Caller: "a", Timeout: time.Millisecond})

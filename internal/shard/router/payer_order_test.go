@@ -16,7 +16,7 @@ func TestRouterKeepsEachPayersOrder(t *testing.T) {
 		network, loop := &forwardRecorder{}, simulator.NewScheduler(1).NewProcess().NewLoop("")
 		r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 		r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
-		r.Submit(test.Operations, make([]int32, len(test.Operations)), receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+		r.Submit(r.Loop.Now(), test.Operations, make([]int32, len(test.Operations)), receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
 		// The replies for the later operations are lost.
 		for index, answer := range test.FirstAnswers {
 			r.handleForwardReply(network.ids[0], []receipt.Update{{Index: index, Receipt: answer}})

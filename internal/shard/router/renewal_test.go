@@ -31,7 +31,7 @@ func TestForwardIsRenewedUntilItsCallEnds(t *testing.T) {
 	loop := scheduler.NewProcess().NewLoop("")
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "leader"}
-	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx}, func([]receipt.Update) {})
+	r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx}, func([]receipt.Update) {})
 	forward := network.requests[0]
 	if expected := (time.Minute - TickInterval).Microseconds(); forward.GetTimeoutMicros() != expected {
 		t.Errorf("timeout_micros is %d, expected %d", forward.GetTimeoutMicros(), expected)

@@ -18,6 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -56,6 +57,8 @@ type Options struct {
 	GetStepDelay func() detector.StepDelay
 	// OnOverload counts the operations that the router itself has refused.
 	OnOverload func(count int)
+	// Meter, if set, gets FinishRequest once each submission has its first answers. The caller of Submit has started the request.
+	Meter *congestion.Meter
 }
 
 // Router routes requests to one shard.
@@ -78,7 +81,9 @@ type Router struct {
 	maxRetryDelay time.Duration
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.
 	forwards map[uint64]*submission
-	batch    forwardBatch
+	// earlierForwards has their replaced forwards of the present epoch.
+	earlierForwards map[uint64]earlierForward
+	batch           forwardBatch
 	// oldestAnsweredID is the lowest forward ID among the recent replies, the last of which came at oldestAnsweredTime.
 	oldestAnsweredID   uint64
 	oldestAnsweredTime time.Time
@@ -114,6 +119,7 @@ func New(options Options) *Router {
 	return &Router{
 		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1, completedIDs: make(map[readSource]uint64),
 		forwards: make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
+		earlierForwards: make(map[uint64]earlierForward),
 	}
 }
 
@@ -230,6 +236,7 @@ func (r *Router) ApplyUpdate(update *client.Update) {
 		for _, current := range r.submissions.all {
 			current.attemptCount = 0
 			r.forwardSubmission(current, now)
+			r.forgetEarlierForwards(current)
 			r.scheduleSubmission(current, now)
 		}
 	}

@@ -19,7 +19,7 @@ func TestForwardIsNotResentWhileItsLeaderReportsIt(t *testing.T) {
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
 	for range 2 {
-		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
 	}
 	reported, lost := r.submissions.all[0], r.submissions.all[1]
 	for _, isReporting := range []bool{true, false} {
@@ -39,7 +39,7 @@ func TestWithheldOperationsAreResentAtOnceOnlyAfterAnAnswer(t *testing.T) {
 	network, loop := &forwardRecorder{}, simulator.NewScheduler(1).NewProcess().NewLoop("")
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
-	r.Submit(slices.Repeat([]block.Operation{{From: 1, To: 2, Amount: 1}}, 4), []int32{0, 1, 2, 3}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+	r.Submit(r.Loop.Now(), slices.Repeat([]block.Operation{{From: 1, To: 2, Amount: 1}}, 4), []int32{0, 1, 2, 3}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
 	refusal := []receipt.Update{{Receipt: receipt.NewRefused(0, receipt.RefusalAccountClosed)}}
 	for index, step := range []struct {
 		forwardIndex         int
@@ -75,7 +75,7 @@ func TestAnsweredForwardCausesNoScanAndALostOneIsResent(t *testing.T) {
 		return false, false
 	}}
 	submitAndWait := func(isAnswered bool) {
-		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, options, func([]receipt.Update) {})
+		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, options, func([]receipt.Update) {})
 		if isAnswered {
 			accepted := receipt.Update{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 1}}
 			r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[len(network.ids)-1], Updates: receipt.EncodeUpdates([]receipt.Update{accepted})})
@@ -104,7 +104,7 @@ func TestSweepEndsAnOldCancelledSubmissionAndKeepsARecentOne(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var endedIndexes []int
 	for index := range int32(2) {
-		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{index}, receipt.Options{Timeout: time.Hour, Context: ctx},
+		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{index}, receipt.Options{Timeout: time.Hour, Context: ctx},
 			func(updates []receipt.Update) { endedIndexes = append(endedIndexes, updates[0].Index) })
 		accepted := receipt.Update{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 1}}
 		r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[index], Updates: receipt.EncodeUpdates([]receipt.Update{accepted})})

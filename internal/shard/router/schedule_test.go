@@ -96,7 +96,7 @@ func TestTimeoutsOfSomeSubmissionsReadNoOthers(t *testing.T) {
 	n, polls, endCount := newDelayedReplicas(0, 0), new(pollCounter), 0
 	for range overloadedRequestCount {
 		startTime := n.Now()
-		n.router.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: timeout, Context: polls}, func([]receipt.Update) {
+		n.router.Submit(n.router.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: timeout, Context: polls}, func([]receipt.Update) {
 			if duration := n.Now() - startTime; duration >= timeout-TickInterval && duration <= timeout {
 				endCount++
 			}

@@ -35,7 +35,7 @@ func TestOpenCallEndsAsDroppedAtASeal(t *testing.T) {
 		network := &forwardRecorder{}
 		r := newUnsealedRouter(network)
 		var last receipt.Update
-		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Wait: wait, Timeout: time.Minute},
+		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Wait: wait, Timeout: time.Minute},
 			func(updates []receipt.Update) { last = updates[0] })
 		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 6}}})
 		if r.Tick(r.Loop.Now()); last.Last {

@@ -53,11 +53,15 @@ type submission struct {
 	forwardedPositions []int
 	retryTime          time.Time
 	attemptCount       int
+	// earlierIDs are the submission's keys in Router.earlierForwards.
+	earlierIDs []uint64
+	// arrivalTime is when the node got the operations, until Options.Meter has counted their answer. Then it is zero.
+	arrivalTime time.Time
 }
 
 // Submit routes operations to the leader. deliver gets their receipts under the given indexes, and must
-// neither keep the slice nor call the router.
-func (r *Router) Submit(operations []block.Operation, indexes []int32, options receipt.Options, deliver func([]receipt.Update)) {
+// neither keep the slice nor call the router. options.Timeout counts from arrivalTime.
+func (r *Router) Submit(arrivalTime time.Time, operations []block.Operation, indexes []int32, options receipt.Options, deliver func([]receipt.Update)) {
 	now := r.Loop.Now()
 	callerCount := r.unansweredCounts[options.Caller]
 	if callerCount == nil {
@@ -66,7 +70,7 @@ func (r *Router) Submit(operations []block.Operation, indexes []int32, options r
 	}
 	current := &submission{
 		operations: operations, indexes: indexes, options: options,
-		startTime: now, deadline: computeDeadline(now, options.Timeout), deliver: deliver, callerCount: callerCount,
+		arrivalTime: arrivalTime, startTime: now, deadline: computeDeadline(arrivalTime, options.Timeout), deliver: deliver, callerCount: callerCount,
 		unansweredCount: len(operations), unfinishedCount: len(operations),
 	}
 	current.slots = current.singleSlot[:]
@@ -104,6 +108,7 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	if current.unfinishedCount < len(current.slots) {
 		r.finishUnforwardable(current)
 	}
+	r.retireForward(current)
 	operations := current.operations
 	current.forwardedPositions = nil
 	isPartial := current.unansweredCount < len(operations)
@@ -129,7 +134,6 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	if r.flushUpdates(current); current.unansweredCount == 0 {
 		return
 	}
-	delete(r.forwards, current.forwardID)
 	id := r.allocateID()
 	current.forwardID, current.retryTime = id, now.Add(r.computeRetryDelay(current.attemptCount))
 	current.attemptCount++
@@ -142,20 +146,25 @@ func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
 	if now := r.Loop.Now(); id <= r.oldestAnsweredID || now.Sub(r.oldestAnsweredTime) >= firstRetryDelay/2 {
 		r.oldestAnsweredID, r.oldestAnsweredTime = id, now
 	}
-	current := r.forwards[id]
-	if current == nil {
+	current, isNewest := r.forwards[id]
+	var positions []int
+	if isNewest {
+		positions = current.forwardedPositions
+	} else if earlier, isEarlier := r.earlierForwards[id]; isEarlier {
+		current, positions = earlier.submission, earlier.positions
+	} else {
 		return
 	}
 	for index := range updates {
 		position, answer := updates[index].Index, &updates[index].Receipt
-		if positions := current.forwardedPositions; position < len(positions) {
+		if position < len(positions) {
 			position = positions[position]
 		} else if positions != nil || position >= len(current.slots) {
 			continue
 		}
 		slot := &current.slots[position]
 		switch {
-		case slot.state != slotUnanswered, slot.wasResent && answer.Refusal.IsTemporary():
+		case slot.state != slotUnanswered, slot.wasResent && answer.Refusal.IsTemporary(), !isNewest && !isRecorded(answer):
 		case answer.Status.IsPending() && current.options.Wait != receipt.WaitAccepted:
 			r.setState(current, position, slotPending)
 			slot.pending = *answer
@@ -206,6 +215,11 @@ func (r *Router) flushUpdates(current *submission) {
 	if current.unansweredCount == 0 && current.forwardID != 0 {
 		delete(r.forwards, current.forwardID)
 		current.forwardID = 0
+		r.forgetEarlierForwards(current)
+	}
+	if current.unansweredCount == 0 && !current.arrivalTime.IsZero() {
+		r.Meter.FinishRequest(current.arrivalTime, r.Loop.Now(), len(current.slots))
+		current.arrivalTime = time.Time{}
 	}
 	if len(r.updateBuffer) > 0 {
 		current.deliver(r.updateBuffer)
@@ -257,8 +271,8 @@ func (r *Router) scheduleSubmission(current *submission, now time.Time) {
 	r.submissions.requestVisit(current, visitTime)
 }
 
-// isQueuedAtLeader reports whether the leader is still answering the submission's forward or earlier ones. A resend would
-// void the reply that is due, and a leader that is behind would then get every operation again and again.
+// isQueuedAtLeader reports whether the leader is still answering the submission's forward or earlier ones. A leader that is behind
+// would otherwise get every operation twice.
 func (r *Router) isQueuedAtLeader(current *submission, now time.Time) bool {
 	isTimedOut := !current.retryTime.IsZero()
 	return isTimedOut && r.oldestAnsweredID <= current.forwardID && now.Sub(r.oldestAnsweredTime) < firstRetryDelay

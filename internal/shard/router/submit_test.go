@@ -33,7 +33,7 @@ func TestForwardIsResentOnlyOnceTheLeaderHasPassedIt(t *testing.T) {
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
 	for range forwardCount {
-		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
 	}
 	// The leader answers one forward in each 50 ms, so most wait far longer than firstRetryDelay.
 	for index := range forwardCount {
@@ -63,7 +63,7 @@ func TestGroupWithARefusedMemberIsNotResent(t *testing.T) {
 		group[index].Details.Link = block.Link{Index: uint8(index), Count: 2}
 	}
 	var statuses []receipt.Status
-	r.Submit(group, []int32{0, 1}, receipt.Options{Wait: receipt.WaitFinal, Timeout: time.Minute}, func(updates []receipt.Update) {
+	r.Submit(r.Loop.Now(), group, []int32{0, 1}, receipt.Options{Wait: receipt.WaitFinal, Timeout: time.Minute}, func(updates []receipt.Update) {
 		for _, update := range updates {
 			statuses = append(statuses, update.Status)
 		}
@@ -88,7 +88,7 @@ func TestForwardIsResentOnceTheStepDelayHasFallen(t *testing.T) {
 	loop := scheduler.NewProcess().NewLoop("")
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: func() detector.StepDelay { return delay }})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
-	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+	r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
 	for expected := 1; expected <= 2; expected, delay = expected+1, 0 {
 		for range (firstRetryDelay<<maxRetryShift + firstRetryDelay) / TickInterval {
 			scheduler.RunFor(TickInterval)
@@ -110,7 +110,7 @@ func TestOperationIsNotForwardedAheadOfOneThatItsCallerMustResend(t *testing.T) 
 		r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 		r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
 		operations := []block.Operation{{From: 1, To: 3, Amount: 1}, {From: 1, To: 3, Amount: 2}, {From: 2, To: 3, Amount: 3}}
-		r.Submit(operations, []int32{0, 1, 2}, receipt.Options{Wait: wait, Timeout: time.Minute}, func([]receipt.Update) {})
+		r.Submit(r.Loop.Now(), operations, []int32{0, 1, 2}, receipt.Options{Wait: wait, Timeout: time.Minute}, func([]receipt.Update) {})
 		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: firstAnswer}})
 		r.status = &chain.ShardStatus{Epoch: 2, Leader: "node-2"}
 		r.checkWatches()
@@ -129,7 +129,7 @@ func TestEndedCallIsNotForwarded(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	var status receipt.Status
-	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx},
+	r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx},
 		func(updates []receipt.Update) { status = updates[0].Status })
 	if r.tickSubmissions(loop.Now()); len(network.ids) != 0 || status != receipt.StatusRefused {
 		t.Errorf("got %d forwards and the status %v, expected none and a refusal", len(network.ids), status)
@@ -145,7 +145,7 @@ func TestFenceHoldsAndEndsSubmissions(t *testing.T) {
 	isHeld, isFenced := true, false
 	submitTransfer := func() {
 		options := receipt.Options{Timeout: time.Minute, CheckFence: func() (bool, bool) { return isHeld, isFenced }}
-		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, options, func(updates []receipt.Update) { statuses = append(statuses, updates[0].Status) })
+		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, options, func(updates []receipt.Update) { statuses = append(statuses, updates[0].Status) })
 	}
 	requireAfterScan := func(forwardCount int, expected ...receipt.Status) {
 		t.Helper()
