@@ -17,10 +17,10 @@ const (
 	pendingRoutingInterval = 2 * time.Millisecond
 	// A call that awaits only final receipts may wait routingIntervalPerShard for each shard, within these bounds.
 	routingIntervalPerShard = 250 * time.Microsecond
-	minFinalRoutingInterval = pendingRoutingInterval
+	minFinalRoutingInterval = 5 * time.Millisecond
 	maxFinalRoutingInterval = 8 * time.Millisecond
 	// A batch whose caller awaits pending receipts may wait a millisecond for each operationRatePerMillisecond that the node gets
-	// in small calls, within the same bounds. Below pendingRoutingInterval it does not wait.
+	// in small calls, but no longer than one that awaits final receipts. Below pendingRoutingInterval it does not wait.
 	operationRatePerMillisecond = 20_000
 	// rateWindow is the period over which that rate is measured.
 	rateWindow = 250 * time.Millisecond

@@ -4,13 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"runtime"
 
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// maxOrdererThreads is over twice what an orderer has used at any load. More threads only wake each other: see
+// journal/cost-between-processes.md.
+const maxOrdererThreads = 4
+
 func (d *daemon) startOrderer() (*service, error) {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxOrdererThreads {
+		runtime.GOMAXPROCS(maxOrdererThreads)
+	}
 	announcer := &revocationAnnouncer{network: d.transport}
 	member, err := orderer.New(orderer.Options{
 		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.diskMonitor.WrapFS(d.data), Directory: d.DataDirectory,
