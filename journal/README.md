@@ -147,6 +147,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The baseline](baseline.md)
 - [CPU time of nodes and orderers at 60,000 transfers/s](cpu-at-the-peak.md)
 - [The CPU time and memory of a transfer](cost-of-a-transfer.md)
+- [The cost of a payment between processes](cost-between-processes.md)
 - [The cost of a payment inside a shard](cost-inside-a-shard.md)
 - [A leader and a standby share their store's accounts](shared-accounts.md)
 - [Balance reads below the tip](inbox-window.md)
