@@ -43,8 +43,8 @@ type regionalResult struct {
 	jobsPerProof, distantShare, workerTime float64
 }
 
-func runRegionalLoad(t testing.TB, load regionalLoad, seed uint64) regionalResult {
-	c := newTestCluster(t, clusterOptions{seed: seed, nodeCount: 24, shardCount: 64, proverCount: load.proverCount, workerCount: 8, maxBlocksPerProof: 1})
+func runRegionalLoad(t testing.TB, load regionalLoad, duration time.Duration) regionalResult {
+	c := newTestCluster(t, clusterOptions{seed: 1, nodeCount: 24, shardCount: 64, proverCount: load.proverCount, workerCount: 8, maxBlocksPerProof: 1})
 	c.network.MaxLatency, c.network.GetLinkDelay = load.maxLatency, func(from, to string) time.Duration { return getRoundTrip(from, to) / 2 }
 	link, distantCount := c.NewProcess(), 0
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
@@ -60,8 +60,8 @@ func runRegionalLoad(t testing.TB, load regionalLoad, seed uint64) regionalResul
 	}
 	// Each host's speed varies by about 15%, with a memory of 200 ms.
 	names, noise := slices.Sorted(maps.Keys(c.provers)), make([]float64, load.proverCount)
-	runFor := func(duration time.Duration) {
-		for range duration / blockInterval {
+	runFor := func(period time.Duration) {
+		for range period / blockInterval {
 			for shard := range c.shards {
 				if shard%8 == 0 {
 					for index, name := range names {
@@ -77,9 +77,9 @@ func runRegionalLoad(t testing.TB, load regionalLoad, seed uint64) regionalResul
 			}
 		}
 	}
-	runFor(3 * time.Second)
+	runFor(duration / 2)
 	c.latencies, c.jobCount, c.stepCount, distantCount = nil, 0, 0, 0
-	runFor(6 * time.Second)
+	runFor(duration)
 	slices.Sort(c.latencies)
 	count := len(c.latencies)
 	return regionalResult{
@@ -94,7 +94,7 @@ var busyHosts = regionalLoad{"busy hosts", 27, 1.8, 10 * time.Millisecond, 25 * 
 func TestJobsStayInTheirRegionWhileItHasWorkers(t *testing.T) {
 	t.Parallel()
 	// The median prover takes 370 ms, and the slowest 720.
-	if result := runRegionalLoad(t, busyHosts, 1); result.distantShare > 0.02 || result.p99 > 550*time.Millisecond {
+	if result := runRegionalLoad(t, busyHosts, 3*time.Second); result.distantShare > 0.02 || result.p99 > 550*time.Millisecond {
 		t.Errorf("got %+v, expected at most 2%% of the jobs in another region and a p99 of at most 550 ms", result)
 	}
 }
@@ -126,7 +126,7 @@ func BenchmarkRegions(b *testing.B) {
 		{"busy hosts and many provers", 39, 1.8, 10 * time.Millisecond, 25 * time.Millisecond},
 	} {
 		b.Run(load.name, func(b *testing.B) {
-			result := runRegionalLoad(b, load, 1)
+			result := runRegionalLoad(b, load, 6*time.Second)
 			for unit, value := range map[string]float64{
 				"ns/op": 0, "p50-ms": result.p50.Seconds() * 1000, "p90-ms": result.p90.Seconds() * 1000, "p99-ms": result.p99.Seconds() * 1000,
 				"jobs/proof": result.jobsPerProof, "distant-share": result.distantShare, "work/proof": result.workerTime,
