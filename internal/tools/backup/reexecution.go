@@ -13,12 +13,12 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/history/replay"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
+	"github.com/pollard-pay/pollard/internal/tools/replay"
 )
 
 // reexecuteBlocks is store.Replacement.Reexecute. It uses a temporary directory.

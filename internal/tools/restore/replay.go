@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/history/replay"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/node"
@@ -22,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/shard/store"
+	"github.com/pollard-pay/pollard/internal/tools/replay"
 	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
 
