@@ -65,7 +65,7 @@ func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)
 	// In every second seed, a new replica gets the state first however short the history is.
 	s.shardTuning.Store.StateFirstBytes = int64(1 - seed%2)
 	// In four seeds of five, a leader shares its accounts with its store, as that of a large shard does.
-	s.shardTuning.SharedAccounts = min(1, uint64(seed%5))
+	s.shardTuning.SharedAccounts = min(1, seed%5)
 	for _, override := range overrides {
 		override(&s.parameters)
 	}
