@@ -60,3 +60,8 @@ them 100 µs, against 42 on one machine.
 - We expected the ordering leader or the links to be the first limit. It was the balance read. With 8 shards and 3 nodes a query has 6 accounts or more, and its scan of the inbox is shared. With 64 shards it has one or two, and each scans 7,500 credits for each block in the inbox.
 - We took a call's latency for a block's. A call of 40 ends with the slowest of its 30 shards, so its median is a block's 98th percentile.
 - We thought that shedding at the gateway bounds a node's work. Most of that work comes from its peers.
+
+## The second question
+
+On one machine we then reproduced the collapse and removed its causes, made a balance read independent of the inbox's size, and kept proof jobs in their region. **Do those hold for the whole ten minutes, and do two regions now carry the load?** Each region gets 13 provers
+instead of 9, since 72 workers cannot take half of the proofs at 0.4 s each without a queue. That is 620 cores, as the target estimates.
