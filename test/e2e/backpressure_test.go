@@ -10,8 +10,9 @@ import (
 
 func TestFullInboxRefusesOnlyPaymentsToThatShard(t *testing.T) {
 	t.Parallel()
-	const inboxCap, batchSize = 81_920, 4096
-	cluster := harness.Start(t, harness.Options{Shards: 2, Provers: 2, Arguments: []string{"--pin-provers"}})
+	// One worker proves less than inboxCap in 3 s, so the shard's share of the provers does not raise the cap.
+	const inboxCap, batchSize = 90_112, 4096
+	cluster := harness.Start(t, harness.Options{Shards: 2, Provers: 2, Arguments: []string{"--pin-provers", "--prover-workers=1", "--proof-time=300ms"}})
 	ledger := cluster.NewClient(t)
 	cluster.GetProcess("prover-1").Pause(t)
 
