@@ -26,7 +26,7 @@ The first guess was that the ordering leader's loop, or the work that every node
 | The prover's job, with 5 million accounts in a shard | 640, or about 3 MB a full proof at the peak | Only if a region lacks workers |
 
 By that table about 240 MB/s cross regions. One TCP connection carries a follower's 28.5 MB/s, which is 2 MB in flight over 70 ms, against Linux's default
-limit of 4 MB for the send buffer. That margin is calculated: the test machine's kernel could not delay packets. The witness is the largest flow, and
+limit of 4 MB for the send buffer. So [the manual](../docs/regions.md#setup) raises that limit. The witness is the largest flow, and
 is almost only sibling hashes. Sending the lowest siblings as records would save at most 15%, and was not built.
 
 ## Where the time goes
