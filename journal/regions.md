@@ -113,3 +113,4 @@ The SDK also leaves a silent node after one round trip instead of two, so that a
 | Payments through a node of the caller's region, which learns of the commit directly | Up to 60 ms | It costs a forward for two thirds of all payments, and the nodes' CPU is scarcer |
 | For a pending receipt, confirm the height beside the request to the leader | 30 to 60 ms of up to 130 | A second set of rules for a leader's answers. The target's reads are of final payments |
 | Without a local replica, read from the nearer region instead of the leader | 30 ms for some reads from a and b, while a node is down | From c both are as far. That balance p99 is 120 to 180 ms |
+| Heartbeats between the nodes of one zone | By reading the code: a wait of 200 ms every 5 s for the reads of a silent neighbour's shards | They share no shard, so each learns of the other's silence only from a read's timeout. The new peers would also change the comparison of latencies |
