@@ -24,9 +24,10 @@ type lossReport struct {
 	LastNumber  uint64 `json:"last_number"`
 	FirstHeight uint64 `json:"first_height"`
 	// Debits has one element for each credit that has survived.
-	Debits       []reportedDebit `json:"debits"`
-	NewDebts     []reportedDebt  `json:"new_debts"`
-	LostAccounts []uint64        `json:"lost_accounts"`
+	Debits         []reportedDebit `json:"debits"`
+	NewDebts       []reportedDebt  `json:"new_debts"`
+	LostAccounts   []uint64        `json:"lost_accounts"`
+	ClosedAccounts []uint64        `json:"closed_accounts"`
 }
 
 type reportedDebit struct {
@@ -49,7 +50,7 @@ type reportedDebt struct {
 func readLossReport(command *cobra.Command, caller *recoveryCaller, loss *pollardv1.BlockLoss) (lossReport, error) {
 	report := lossReport{
 		Shard: loss.GetShard(), FirstNumber: loss.GetFirstNumber(), LastNumber: loss.GetLastNumber(), FirstHeight: loss.GetFirstHeight(),
-		Debits: []reportedDebit{}, NewDebts: []reportedDebt{}, LostAccounts: []uint64{},
+		Debits: []reportedDebit{}, NewDebts: []reportedDebt{}, LostAccounts: []uint64{}, ClosedAccounts: []uint64{},
 	}
 	debts := map[uint64]reportedDebt{}
 	for number := report.FirstNumber; number <= report.LastNumber; number++ {
@@ -70,7 +71,7 @@ func readLossReport(command *cobra.Command, caller *recoveryCaller, loss *pollar
 			debt.After = change.GetAfter()
 			debts[debt.Account] = debt
 		}
-		report.LostAccounts = append(report.LostAccounts, lost.GetLostAccounts()...)
+		report.LostAccounts, report.ClosedAccounts = append(report.LostAccounts, lost.GetLostAccounts()...), append(report.ClosedAccounts, lost.GetClosedAccounts()...)
 	}
 	for _, account := range slices.Sorted(maps.Keys(debts)) {
 		if debt := debts[account]; debt.After > debt.Before {
@@ -92,8 +93,8 @@ func reportLosses(command *cobra.Command, caller *recoveryCaller, losses []*poll
 		if err != nil {
 			return nil, fmt.Errorf("the lost blocks are discarded, but not listed: run 'pollard cluster recover --discard-lost-blocks' for that: %w", err)
 		}
-		lines = append(lines, fmt.Sprintf("Shard %d has lost its internal operations in blocks %d to %d. %s lists %d debits, %d new debts and %d lost accounts.",
-			report.Shard, report.FirstNumber, report.LastNumber, name, len(report.Debits), len(report.NewDebts), len(report.LostAccounts)),
+		lines = append(lines, fmt.Sprintf("Shard %d has lost its internal operations in blocks %d to %d. %s lists %d debits, %d new debts, %d lost accounts and %d closed ones.",
+			report.Shard, report.FirstNumber, report.LastNumber, name, len(report.Debits), len(report.NewDebts), len(report.LostAccounts), len(report.ClosedAccounts)),
 			fmt.Sprintf("Repeat its freezes, limits, codes, voids and cancellations from height %d on, and then run 'pollard cluster reopen-shard %d'.", report.FirstHeight, report.Shard))
 	}
 	if len(losses) == 0 {

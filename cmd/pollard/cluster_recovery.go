@@ -101,7 +101,7 @@ func recoverCluster(command *cobra.Command, caller *recoveryCaller, request *pol
 		lines = append(lines, fmt.Sprintf("The replacement of %s at %s is registered.", replacement.GetName(), replacement.GetAddress()))
 	}
 	if shards := response.GetShardsWithoutMajority(); len(shards) > 0 {
-		lines = append(lines, fmt.Sprintf("Shards %v have lost their majority. They pay again once a surviving copy is on other nodes or on replacements.", shards))
+		lines = append(lines, fmt.Sprintf("Shards %v have lost their majority. They run again once other nodes or replacements have them from a surviving copy or the history location.", shards))
 	}
 	if request.GetDiscardLostBlocks() {
 		losses, err := reportLosses(command, caller, response.GetLosses(), reportDirectory)

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/harness"
@@ -29,7 +33,8 @@ type lossReport struct {
 		Account uint64 `json:"account"`
 		After   uint64 `json:"after"`
 	} `json:"new_debts"`
-	LostAccounts []uint64 `json:"lost_accounts"`
+	LostAccounts   []uint64 `json:"lost_accounts"`
+	ClosedAccounts []uint64 `json:"closed_accounts"`
 }
 
 func readLossReport(t *testing.T, directory string) (report lossReport) {
@@ -126,13 +131,16 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	c.RunCommand(t, "cluster", "reopen-shard", "0").RequireFailure(t, "has lost no block")
 
 	// Even accounts are on shard 0. The debtor pays shard 1 from money whose arrival is lost.
-	const funder, debtor, splitter, neighbor, remotePayer, remotePayee = 192, 194, 196, 198, 197, 199
+	const funder, debtor, splitter, neighbor, swept, remotePayer, remotePayee = 192, 194, 196, 198, 200, 197, 199
 	unblock := blockLocation(t, location)
 	load.WaitForProgress(t)
 	harness.RequireFinal(t, ledger, client.Transfer{From: funder, To: debtor, Amount: 70})
 	harness.RequireFinal(t, ledger, client.Transfer{From: debtor, To: remotePayee, Amount: harness.InitialBalance + 50})
 	split := client.NewSplit(splitter, client.Credit{To: neighbor, Amount: 5}, client.Credit{To: remotePayee, Amount: 7})
 	split.ID = harness.RequireFinal(t, ledger, split).ID
+	harness.RequireFinal(t, ledger, client.Transfer{From: swept, To: funder, Amount: harness.InitialBalance})
+	_, err := ledger.CloseAccount(t.Context(), client.FreezeChange{Account: swept})
+	harness.RequireNoError(t, err)
 	created, err := ledger.CreateAccount(t.Context(), client.NewAccount{Neighbor: funder})
 	harness.RequireNoError(t, err)
 	harness.RequireFinal(t, ledger, client.Transfer{From: remotePayer, To: created.Account, Amount: 3})
@@ -153,6 +161,9 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	if !slices.Equal(report.LostAccounts, []uint64{created.Account}) || !strings.Contains(fmt.Sprint(report.NewDebts), fmt.Sprintf("{%d 50}", debtor)) {
 		t.Errorf("the report has the lost accounts %v and the debts %v, expected %d and 50 of %d", report.LostAccounts, report.NewDebts, created.Account, debtor)
 	}
+	if !slices.Equal(report.ClosedAccounts, []uint64{swept}) {
+		t.Errorf("the report has the closed accounts %v, expected %d", report.ClosedAccounts, swept)
+	}
 	for _, name := range lostNames {
 		c.RunCommand(t, "cluster", "replace", name, "--config", c.AddProcess(t, wire.RoleNode, name).Directory).RequireSuccess(t)
 	}
@@ -163,7 +174,7 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	c.RunCommand(t, "cluster", "reopen-shard", "0").RequireSuccess(t)
 	load.WaitForProgress(t)
 
-	payments, ids := load.Finish(t), slices.Concat(load.accounts, []uint64{funder, debtor, splitter, neighbor, remotePayer, remotePayee})
+	payments, ids := load.Finish(t), slices.Concat(load.accounts, []uint64{funder, debtor, splitter, neighbor, swept, remotePayer, remotePayee})
 	lost := requireSurvivors(t, ledger, payments, report, changes)
 	requireNetBalances(t, ledger, ids, changes)
 	if len(lost) == 0 || len(report.Debits) < 3 {
@@ -171,6 +182,12 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	}
 	if receipt, _ := ledger.Transfer(t.Context(), split); receipt.Status != client.StatusRefused || receipt.Reason != "partly_lost" {
 		t.Errorf("the resent split has %s, expected partly_lost", receipt)
+	}
+	if err := ledger.Call(t.Context(), func(ctx context.Context, connection *connect.Client) error {
+		_, err := pollardv1connect.NewLedgerServiceClient(connection).TraceTransfer(ctx, &pollardv1.TraceTransferRequest{Id: split.ID.String(), From: splitter})
+		return err
+	}); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("the trace of the split returns %v, expected a refusal instead of an empty list of payments", err)
 	}
 	if account, err := ledger.GetAccount(t.Context(), created.Account); err != nil || !account.Closed || account.Balance != 3 {
 		t.Errorf("the lost account is %+v with error %v, expected a closed one with the credit of shard 1", account, err)

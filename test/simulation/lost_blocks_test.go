@@ -358,7 +358,7 @@ func TestSecondLossBetweenTheManifestAndTheChainsRecord(t *testing.T) {
 		if s.observeNodes(); refusal != nil && len(lost) > len(first) {
 			s.requireUnchanged(refusal, second)
 			restartSecond()
-			lost = first
+			lost = slices.Clone(first)
 			losses, refusal = s.discardLostBlocks(&lost)
 		}
 		if callCount = 2; refusal != nil {

@@ -1514,9 +1514,11 @@ type GetLostBlockResponse struct {
 	Debits      []*RecoveredDebit `protobuf:"bytes,2,rep,name=debits,proto3" json:"debits,omitempty"`
 	DebtChanges []*DebtChange     `protobuf:"bytes,3,rep,name=debt_changes,json=debtChanges,proto3" json:"debt_changes,omitempty"`
 	// In the last block of a loss: the accounts that any of its blocks had created. They are closed.
-	LostAccounts  []uint64 `protobuf:"varint,4,rep,packed,name=lost_accounts,json=lostAccounts,proto3" json:"lost_accounts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostAccounts []uint64 `protobuf:"varint,4,rep,packed,name=lost_accounts,json=lostAccounts,proto3" json:"lost_accounts,omitempty"`
+	// The accounts that the block had closed. They stay closed, but may have money again.
+	ClosedAccounts []uint64 `protobuf:"varint,5,rep,packed,name=closed_accounts,json=closedAccounts,proto3" json:"closed_accounts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetLostBlockResponse) Reset() {
@@ -1573,6 +1575,13 @@ func (x *GetLostBlockResponse) GetDebtChanges() []*DebtChange {
 func (x *GetLostBlockResponse) GetLostAccounts() []uint64 {
 	if x != nil {
 		return x.LostAccounts
+	}
+	return nil
+}
+
+func (x *GetLostBlockResponse) GetClosedAccounts() []uint64 {
+	if x != nil {
+		return x.ClosedAccounts
 	}
 	return nil
 }
@@ -1871,12 +1880,13 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\ffirst_height\x18\x04 \x01(\x04R\vfirstHeight\"C\n" +
 	"\x13GetLostBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc2\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xeb\x01\n" +
 	"\x14GetLostBlockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x122\n" +
 	"\x06debits\x18\x02 \x03(\v2\x1a.pollard.v1.RecoveredDebitR\x06debits\x129\n" +
 	"\fdebt_changes\x18\x03 \x03(\v2\x16.pollard.v1.DebtChangeR\vdebtChanges\x12#\n" +
-	"\rlost_accounts\x18\x04 \x03(\x04R\flostAccounts\"\xa8\x01\n" +
+	"\rlost_accounts\x18\x04 \x03(\x04R\flostAccounts\x12'\n" +
+	"\x0fclosed_accounts\x18\x05 \x03(\x04R\x0eclosedAccounts\"\xa8\x01\n" +
 	"\x0eRecoveredDebit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +

@@ -182,6 +182,9 @@ func describeSubstitute(view *chain.View, entry *block.Entry, body *block.Body) 
 	for _, change := range body.Substitute.DebtChanges {
 		response.DebtChanges = append(response.DebtChanges, &pollardv1.DebtChange{Account: uint64(change.Account), Before: change.Before, After: change.After})
 	}
+	body.Substitute.Closures.VisitIndexes(func(index uint64) {
+		response.ClosedAccounts = append(response.ClosedAccounts, uint64(view.GetAccountID(body.Shard, index)))
+	})
 	// Each substitute has the totals before the first one, so the last one lists the accounts of the whole loss.
 	if !chain.IsLostBlock(view.Config, body.Shard, body.Number+1) {
 		body.Substitute.Assets.VisitCreatedIndexes(body.Substitute.FirstAssets, func(index uint64) {

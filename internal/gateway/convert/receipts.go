@@ -101,7 +101,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 		}
 		return linkedRefusalMessage
 	case receipt.RefusalPartlyLost:
-		return fmt.Sprintf("id %s has run in a block that is lost, and never runs again: its trace shows the credits that have survived", key.ID)
+		return fmt.Sprintf("id %s has run in a block that is lost, and never runs again: the report of the lost blocks lists the credits that were paid", key.ID)
 	case receipt.RefusalNUL:
 		return "reference has the character NUL, which is not allowed"
 	case receipt.RefusalOverloaded:

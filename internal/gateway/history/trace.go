@@ -3,10 +3,13 @@ package history
 import (
 	"context"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -21,6 +24,10 @@ func (s *Service) TraceTransfer(ctx context.Context, request *pollardv1.TraceTra
 		return nil, err
 	}
 	response := &pollardv1.TraceTransferResponse{Receipt: found.GetReceipts()[0]}
+	// An empty list would say that nothing was paid.
+	if response.GetReceipt().GetReason() == receipt.RefusalPartlyLost.String() {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "%s", response.GetReceipt().GetMessage())
+	}
 	if response.GetReceipt().GetHeight() == 0 {
 		return response, nil
 	}

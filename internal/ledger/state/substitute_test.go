@@ -93,3 +93,23 @@ func TestSubstitutesKeepTheCreditsAndTheNextBlockIsProvable(t *testing.T) {
 		t.Errorf("%d losses were decidable, expected at least 20", resumedCount)
 	}
 }
+
+// A lost release may have paid for the refund, and a return of the diversion would then repay the payer again.
+func TestRecoveredRefundOfADivertedPaymentIsUndecidable(t *testing.T) {
+	for payee, expected := range map[block.AccountID]error{65: state.ErrUndecidable, 129: nil} {
+		builder, payment := openCappedBlock(t), block.Key{From: 2, ID: block.OperationID{1}}
+		builder.ConsumeSegment(block.InboxSegment{Height: 1, Credits: []block.Credit{
+			{ID: payment.ID, From: payment.From, To: 65, Amount: 30, Kind: block.KindSplit}, {ID: payment.ID, From: payment.From, To: 129, Amount: 10, Kind: block.KindSplit},
+		}})
+		header := builder.Seal().Header
+		header.Number++
+		refund := block.Operation{Kind: block.KindRefund, ID: block.OperationID{2}, From: payee, Details: &block.Details{Target: payment, Resolved: block.Resolved{SendsTarget: true}}}
+		_, err := builder.BuildSubstitute(state.LostBlock{
+			Header: &header, Loss: block.Loss{FirstNumber: header.Number, FirstHeight: 3}, Assets: builder.State().ListAssets(),
+			Operations: block.AppendRecovered(nil, new(refund.NewCredit(payment.From, 10))),
+		})
+		if !errors.Is(err, expected) {
+			t.Errorf("the substitute of a refund by account %d returns %v, expected %v", payee, err, expected)
+		}
+	}
+}
