@@ -165,6 +165,9 @@ func (h *Head) StartAfterLoss(ctx context.Context, history LostHistory) (*Head, 
 	next := &w.Next
 	next.Height, next.ChainHash, next.Owner = last.Height, last.ChainHash.String(), &generation
 	next.LostRanges = []LostRange{{First: 1, Last: last.Height}}
+	for _, loss := range history.ChainState.Config.GetBlockLosses() {
+		next.Substitutions = next.Substitutions.addRange(Substitution{block.ShardID(loss.GetShard()), block.Number(loss.GetFirstNumber()), block.Number(loss.GetLastNumber())})
+	}
 	next.Spans = []Span{{
 		First: 1, Last: last.Height, LastTime: last.Timestamp, IsLost: true,
 		End: ChainEnd{Record: base64.StdEncoding.EncodeToString(record), ParentHash: history.ParentHash},

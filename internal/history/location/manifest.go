@@ -49,6 +49,8 @@ type Manifest struct {
 	Spans []Span
 	// LostRanges are the heights of the lost spans, in order. Only a generation's own prefix has any.
 	LostRanges []LostRange `json:",omitempty"`
+	// Substitutions are the blocks that the chunks have as substitutes. Only a generation's own prefix has any.
+	Substitutions Substitutions `json:",omitempty"`
 	// ChainState names the orderers' state at a recent height, from which the next writer continues. After a loss it may be above Height.
 	ChainState string `json:",omitempty"`
 	// Snapshot names the newest wire.HistorySnapshot that was read back, and PendingSnapshot a newer one.

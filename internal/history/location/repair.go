@@ -99,6 +99,7 @@ func (h *Head) StartRepair(ctx context.Context, source RepairSource, progress fu
 
 // addBlocksOf brings the repair from its tip to the height of head.
 func (r *Repair) addBlocksOf(ctx context.Context, head *Head) error {
+	r.Substitutions = head.Substitutions
 	if err := r.addSpans(ctx, head.Spans); err != nil {
 		return err
 	}
@@ -166,10 +167,14 @@ func (r *Repair) recoverSpan(ctx context.Context, span Span) error {
 		if err != nil || chunk.Last <= r.tip.height || !r.isOfOwnHistory(&last) {
 			continue
 		}
+		knownCount := int(max(chunk.First, r.tip.height+1) - chunk.First)
+		blocks = blocks[:min(chunk.Last, span.Last)-chunk.First+1]
+		if blocks = blocks[:knownCount+r.Substitutions.countMatchingBlocks(blocks[knownCount:])]; len(blocks) == knownCount {
+			continue
+		}
 		if err := r.fillGap(ctx, chunk.First-1, span); err != nil {
 			return err
 		}
-		blocks = blocks[:min(chunk.Last, span.Last)-chunk.First+1]
 		if _, err := r.checkBlocks(blocks[r.tip.height+1-chunk.First:]); err != nil {
 			continue // It is of another history.
 		}

@@ -180,6 +180,9 @@ func (w *Writer) replayBlocks(blocks []*pollardv1.RawBlock) (weight uint64, _ er
 		if err != nil {
 			return 0, fmt.Errorf("block at height %d: %w", height, err)
 		}
+		if substitute := decoded.Body.Substitute; substitute != nil {
+			w.Next.Substitutions = w.Next.Substitutions.addRange(Substitution{decoded.Body.Shard, substitute.FirstNumber, decoded.Body.Number})
+		}
 		weight += uint64(decoded.Entry.Header.Weight)
 	}
 	return weight, nil
