@@ -3,15 +3,16 @@
 **Problem.** A copy took every file of a store, and the new replica stored no new block until it ended. A shard of the national target has 250 MB of state and
 700 GB of history. At the 82 to 200 MiB/s that copies have [reached](../docs/storage.md#replacing-a-node), that is 1 to 2.3 hours for each shard, during which the next failure stops it.
 
-The options were compared on paper, and only the chosen ones were built.
+Options without numbers were compared on paper.
 
 ## Which state
 
 | Option | Verdict |
 | --- | --- |
-| A new snapshot of the source's tip | The least data, but it takes a core of the source for seconds and raises its p99, just when the shard has a replica fewer |
-| **The source's last snapshot, and the ordinary catch-up** | Chosen. The source only reads files, and each later body is checked against the chain. The replay is that of a restart, so it depends on the state's size alone |
+| The source's last snapshot, and the ordinary catch-up | Built first, since the source only reads files. But a snapshot of 15.6 million accounts may be 23 million transfers old, and their replay took twice as long as a whole copy (below) |
+| **A new snapshot, if the last one is older than an eighth of the interval** | Chosen. We expected it to raise the source's p99, and it did not. It is the source's ordinary snapshot, taken early. After 8 s the source sends the old one, so the recipient needs no longer timeout |
 
+The state is copied twice, so a copy is whole while the history is smaller than the state, or than 128 MiB. The first threshold, 1 GiB, would have allowed 10 GB for a node of 8 replicas.
 Only a store that opened empty, and has acknowledged nothing, takes such a copy. A damaged or stale one still has old blocks that may be needed.
 
 ## How the history arrives
@@ -20,13 +21,25 @@ Only a store that opened empty, and has acknowledged nothing, takes such a copy.
 | --- | --- |
 | Add the source's older files to the running store | Tables hold positions in their own log, and each replica has other segments and merges. Only the first source could finish the copy, and only if it never restarts |
 | Fetch old bodies newest first, and index them again | Any source would do, and it could resume. But an account's entry is its value *before* a block, which needs a replay from an older state |
-| **Copy a whole store beside the running one, replay the difference, and switch** | Chosen. It is the old copy with its atomic installation, so no write is new to crash recovery. It costs a second state in memory, the newer blocks twice on disk, and one reopening. Like the old copy, it does not resume |
+| **Copy a whole store beside the running one, replay the difference, and switch** | Chosen. It is the old copy with its atomic installation, so no write is new to crash recovery. It costs a second state in memory, the newer blocks twice on disk, and one reopening, which takes over the state in memory |
+
+To resume, the recipient must know which staged files the source still has. Replicas give one name, and often one size, to different files.
+
+| Option | Verdict |
+| --- | --- |
+| Compare digests | Both sides read every file, which on a cloud disk takes as long as the copy |
+| A checksum of each file in the manifest | Older files lack one, and it would double a manifest of 11,000 segments |
+| One ID for each store | A disk that comes back old keeps the ID, and writes other files under the same names |
+| **A random ID in the source's manifest for each file set** | Chosen. A later manifest with that ID descends from the staged one, so the files that both list are equal. It keeps the last 32 |
+
+A file gets its name only once it is synced and verified. The first version did not sync the directory after that, and the simulation's power loss cost it every file.
 
 The cold boundary serves both purposes. A state-only store is cold up to its snapshot, in a span that has key ranges and no objects. Every reader already had to
 treat a failed cold read as a refusal, so the duplicate check, refund totals, references, late debits and statements needed no new code, and cannot take a gap for a zero.
 
 The first design also copied the ID filters, so that such a replica could lead with random IDs. They take 2.3 bytes for each entry, which is about 19 GB for 700 GB of history,
-and so would make the first step depend on the history again. The replica instead has only the ranges, and leads only if no other can. One ID dated in the future widens those ranges until its date.
+and so would make the first step depend on the history again. The replica instead has only the ranges, and leads only if no other can. One range for all IDs let a single ID that was dated in the future block every new one until that date,
+so each of the first 256 such moments has a range of its own.
 
 ## When an old copy may go
 
@@ -36,13 +49,16 @@ and so would make the first step depend on the history again. The replica instea
 | The move's last phase waits for the history | A shard has one move at a time and a cluster four automatic ones, so the next repair would wait for hours |
 | **The placement lists history holders, apart from its move** | Chosen. A single failure adds none, since the other two replicas are a majority |
 
-Downloads had the same trap: a node admits only as many as fill its link, and a history would hold its turn for hours. Those of the history now do not count against the others.
+Two planned moves in a row still left one complete replica, whose crash would have refused refunds and random IDs for hours. So the second swap waits for a history, unless its old replica has failed.
+An automatic move cancels a move in that phase, so no repair waits.
+
+Downloads had the same trap: a node admits only as many as fill its link, and a history would hold its turn for hours. Those of the history now do not count against the others, and their chunks go last.
 
 If every complete copy is gone, the replicas would have stayed state-only for ever, where empty ones rebuild themselves. So they take the location's snapshot in the same way.
 
 ## Measurements
 
-`BenchmarkNewReplica` times a new store from its first file to the source's tip, and counts the bytes that a network would carry. It has no network and no pacing. Three alternating runs on two
+`BenchmarkNewReplica` times a new store from its first file to the source's tip, and counts the bytes that a network would carry. It has no network and no pacing. Before the new snapshot, three alternating runs on two
 busy cores of a shared EPYC virtual machine, with blocks of 4,000 transfers, UUIDv7 IDs and the files probably in the page cache:
 
 | Accounts | Transfers | Whole store, as before | State first | Blocks replayed |
@@ -51,11 +67,26 @@ busy cores of a shared EPYC virtual machine, with blocks of 4,000 transfers, UUI
 | 625,000 | 32 million | 2,742 MB, 3.1–3.7 s | 28 MB, 0.61–0.63 s | 123 |
 | 15.6 million, as in the target | 32 million | 3,051 MB, 7.5–8.3 s | 954 MB, 15.1–16.7 s | 4,500 |
 
-The last row was a surprise: with a large state and a short history, and no link to wait for, the state first takes twice as long. Its snapshot was 18 million transfers old, and
-a replay indexes each block again. That time is bounded, since a snapshot follows at most about 23 million transfers, while the whole copy grows with the history. But the threshold of 1 GiB should grow with
-the state, and a fresh snapshot, which the first table rejects, may deserve a measurement.
+The last row was a surprise, and led to the new snapshot. These runs had real processes on four cores of that machine, **sleeping provers**, shards of 15.6 million accounts, 96% across shards, streamed calls and no reads.
+The new node had one core. Each is a single run, nothing was refused and no answer was wrong. The p99 is that of each second, as median and worst.
 
-Not measured: the goal of 60 s over a real network, and the p99 of payments during either copy or the switch.
+| Run | Until all replicas store new blocks | Until they have the history | p99 before | p99 meanwhile |
+| --- | --- | --- | --- | --- |
+| 2 replicas of 0.9 GB of history, 31,250/s, loopback | 8.2 s | 13.1 s | 475, 481 ms | 477, 493 ms |
+| 8 replicas, 15,000/s, a link of 60 ms and 2 Gbit/s, chunks of 512 KiB | 61 s | Over 90 s | 466, 544 ms | 463, 531 ms |
+| The same with chunks of up to 4 MiB | 44 s | 68 s | 461, 521 ms | 463, 518 ms |
+
+The last two had lowered thresholds, since their history was 40 s long. In both, the new node's one core first took 12 s to compute eight genesis states, which the copies then replace.
+The second run's p99 is that of the first 60 s. When the leaders were then balanced, two nodes built Merkle trees on the three cores that all other processes shared, one missed its heartbeats, and a second had a p99 of 1.9 s.
+
+With one replica in each region, every source is distant, and a download has one chunk in flight: 8 MB/s at 60 ms, or a day for 700 GB. Several chunks in flight would need a new transfer protocol, and the source verifies a file in order.
+So a chunk grows to what the link carries within the window's allowed delay. A slow or congested link keeps the small one.
+
+**Restart.** In the first run a killed node served after 3.3 s with 5.6 million payments and credits to replay on each shard, and after 4.6 s with 12.5 million. Both include about 1.2 s for the genesis, and the node shared the four cores with the whole cluster.
+A store opened in 5.2 to 5.9 s at the longest interval between snapshots, 70 million index entries, in an uncommitted benchmark. So nothing was changed for the goal of 10 s. More frequent snapshots would have cost every payment.
+All files were in the page cache. After a reboot a node of 8 such replicas reads about 4.5 GB, which needs a disk of 500 MB/s.
+
+Not measured: a history above 1 GB with real processes, and the automatic replacement, which copies four replicas at a time.
 
 ## Tests
 
@@ -64,3 +95,10 @@ moves and a repair, lets a state-only replica lead, and crashes at every write o
 With the missing span hidden from the duplicate check, the simulation executes a resend twice, and without the move of the saved bodies it loses an acknowledged one.
 
 Two tests first failed because so short a history is replayed from the genesis before any copy ends. They now drop that request.
+
+A second reader found no way to a wrong answer, but these faults: `remove` waited for ever for history holders while over a third of the nodes were silent; `recover` ignored a state-only
+copy whose earlier blocks were in the location; and such a copy could outrank a draining complete one in an election. `test/operations/state_first_test.go` empties and crashes every node in turn under load.
+
+## Open
+
+A damaged replica still takes the whole copy, during which it stores no new block. Its files may hold the only intact copy of a block, so the operator decides whether to delete them.
