@@ -28,10 +28,10 @@ func runCheckout(ctx context.Context, configPath string, shopper, merchant uint6
 	}
 	defer ledger.Close()
 
-	// A unique reference names one account, so every run gets the same one.
-	fees, err := ledger.CreateAccount(ctx, client.NewAccount{Reference: "checkout fees", Unique: true})
+	// Every run gets the same accounts, one on each shard.
+	fees, err := ledger.CreateFeeAccounts(ctx, client.NewAccount{Reference: "checkout fees"})
 	if err != nil {
-		return fmt.Errorf("fee account: %w", err)
+		return fmt.Errorf("fee accounts: %w", err)
 	}
 
 	// A real backend stores each transfer, with its ID, before it submits it. After a crash it submits
@@ -42,7 +42,7 @@ func runCheckout(ctx context.Context, configPath string, shopper, merchant uint6
 	if err != nil {
 		return fmt.Errorf("hold: %w", err)
 	}
-	capture := client.NewSplitCapture(hold.Key(), client.Credit{To: merchant, Amount: 4100}, client.Credit{To: fees.Account, Amount: 100})
+	capture := client.NewSplitCapture(hold.Key(), client.Credit{To: merchant, Amount: 4100}, client.Credit{To: fees.SelectAccount(shopper), Amount: 100})
 	capture.Refunder = merchant // The merchant may refund all 4,200, and then bears the fee.
 	payment, err := ledger.Transfer(ctx, capture)
 	if err != nil {
