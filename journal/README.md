@@ -113,6 +113,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Accepted latency on separate machines](accepted-latency.md)
 - [Callers of a slow, silent or stopping node](relaying.md)
 - [The SDK: batching, failure detection and connections](sdk.md)
+- [The TypeScript SDK, the shared resend rules and the OpenAPI document](typescript-sdk.md)
 - [Revoking tokens](token-revocation.md)
 - [An absent value is not a zero, and a failed read is not a fact](absent-values.md)
 

@@ -33,7 +33,7 @@ func TestTypeScriptCheckoutExample(t *testing.T) {
 	t.Parallel()
 	const script = "../../examples/typescript/dist/checkout.js"
 	if _, err := os.Stat(script); err != nil {
-		t.Skip("the example is not built: run 'npm ci && npm run build' in examples/typescript")
+		t.Skip("the example is not built: run 'npm ci && npm run build' in sdk/typescript, and then in examples/typescript")
 	}
 	cluster := harness.GetShared(t)
 	accounts := cluster.AllocateAccounts(2)

@@ -4,5 +4,5 @@ inputs:
   - directory: ../../api
 plugins:
   - local: protoc-gen-es
-    out: gen
+    out: src/gen
     opt: [target=ts, import_extension=js]

@@ -1,0 +1,16 @@
+export { Code, ConnectError, createClient } from "@connectrpc/connect";
+export type { CallOptions } from "./budget.js";
+export type { Config } from "./config.js";
+export { HistoryLostError, InputError, LostBlocksError, ReceiptError } from "./errors.js";
+export type { WatchOptions } from "./feed.js";
+export { FeeAccounts } from "./fees.js";
+export type { Account, Hold } from "./gen/pollard/v1/account_pb.js";
+export { AdminService } from "./gen/pollard/v1/admin_pb.js";
+export type { Asset, Total } from "./gen/pollard/v1/asset_pb.js";
+export type { Entry, TransferEvent } from "./gen/pollard/v1/history_pb.js";
+export { LedgerService } from "./gen/pollard/v1/service_pb.js";
+export { Kind, type Receipt, Status, type Transfer } from "./gen/pollard/v1/transfer_pb.js";
+export type { Input } from "./input.js";
+export { Ledger } from "./ledger.js";
+export type { Integer, Key, NewTransfer, TransferInput } from "./transfers.js";
+export { createCapture, createHold, createHoldAdjustment, createId, createRefund, createSweep, createVoid } from "./transfers.js";

@@ -1,0 +1,53 @@
+import { Code, ConnectError, type Transport } from "@connectrpc/connect";
+import { Budget } from "./budget.js";
+import { isPermanent } from "./errors.js";
+import { parseInput } from "./input.js";
+import type { Node, Pool } from "./pool.js";
+import { overloadRetryAfterMs } from "./submission.js";
+
+/** The methods whose repetition cannot change their answer's meaning. A submission needs the rules of submission.ts instead. */
+const retryableMethods = /^(Get|List|Find|Trace|Check)|^(SetLimitProfile|SetUtcOffset)$/;
+
+/** Runs `attempt` on one node after another, until it succeeds, fails permanently or has spent the budget. */
+export async function runWithRetries<Result>(pool: Pool, budget: Budget, attempt: (node: Node) => Promise<Result>): Promise<Result> {
+  let failedNode: Node | undefined;
+  let lastError: ConnectError | undefined;
+  try {
+    while (!budget.error) {
+      const node = pool.selectNode(undefined, failedNode);
+      try {
+        return await budget.waitFor(() => attempt(node));
+      } catch (thrown) {
+        if (thrown === budget.error) break;
+        lastError = ConnectError.from(thrown);
+        if (isPermanent(lastError) || pool.isUnusable()) throw lastError;
+        failedNode = node;
+        await budget.waitBeforeRetry(lastError.code === Code.ResourceExhausted ? overloadRetryAfterMs : 0);
+      }
+    }
+    const { rawMessage, code } = ConnectError.from(budget.error);
+    throw new ConnectError(lastError ? `${rawMessage} (after: ${lastError.message})` : rawMessage, code, undefined, undefined, lastError);
+  } finally {
+    budget.release();
+  }
+}
+
+/** Returns a transport for generated clients. It checks unary requests, and retries those of `retryableMethods`. */
+export function createPoolTransport(pool: Pool, defaultTimeoutMs: number): Transport {
+  return {
+    async unary(method, signal, timeoutMs, header, input, contextValues) {
+      const request = parseInput(method.input, input, "request");
+      const budget = new Budget(timeoutMs ?? defaultTimeoutMs, signal);
+      const send = (node: Node, attemptTimeoutMs: number) =>
+        pool.runCall(node, (transport, callSignal) =>
+          transport.unary(method, callSignal, attemptTimeoutMs, header, request, contextValues),
+        );
+      if (retryableMethods.test(method.name)) return runWithRetries(pool, budget, (node) => send(node, budget.computeAttemptTimeout()));
+      return budget.waitFor(() => send(pool.selectNode(), timeoutMs ?? defaultTimeoutMs)).finally(() => budget.release());
+    },
+    async stream(...parameters) {
+      if (pool.isClosed) throw new ConnectError("the client is closed", Code.Canceled);
+      return pool.selectNode().transport.stream(...parameters);
+    },
+  };
+}

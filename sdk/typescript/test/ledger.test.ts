@@ -1,0 +1,183 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { test } from "node:test";
+import { Code, ConnectError, createCapture, createId, FeeAccounts, Kind, Ledger, type ReceiptError, Status } from "../src/index.js";
+import { type Handlers, openLedger, startNode, waitForever } from "./fake-node.js";
+
+const payment = { from: 1, to: 2, amount: 3 };
+const payAll: Handlers["createTransfers"] = ({ transfers }) => ({
+  receipts: transfers.map(({ id, from, amount }) => ({ id, from, amount, status: Status.FINAL })),
+});
+const getReceipt = (error: ReceiptError) => error.receipt;
+
+test("bad input is a local error that names the field", async (context) => {
+  const ledger = openLedger(context, await startNode(context, {}));
+  const cases: [string, object][] = [
+    ["amount", { amount: 2 ** 53 }],
+    ["amount", { amount: 1.5 }],
+    ["amount", { amount: Number.NaN }],
+    ["amount", { amount: "3" }],
+    ["amount", { amount: -1n }],
+    ["amount", { amount: 2n ** 63n }],
+    ["amount", { amount: undefined }],
+    ["amount", { ...createCapture({ id: createId(), from: 1 }, { amount: 0 }), to: undefined }],
+    ["from", { from: undefined }],
+    ["to", { to: 2n ** 64n }],
+    ["to", { to: null }],
+    ["id", { id: "" }],
+    ["id", { id: "00000000-0000-0000-0000-000000000000" }],
+    ["holdId", { holdId: "order 17" }],
+    ["ammount", { ammount: 3 }],
+    ["kind", { kind: "KIND_HOLD" }],
+    ["code", { code: 65_536 }],
+    ["upTo", { upTo: "false" }],
+    ["linked", { linked: true }],
+    ["reference", { reference: "é".repeat(257) }],
+    ["reference", { reference: "\ud800" }],
+    ["externalId", { externalId: "a\0" }],
+    ["expiresAt", { expiresAt: new Date(Number.NaN) }],
+    ["expiresAt", { expiresAt: Date.now() }],
+    ["credits[0].amount", { credits: [{ to: 2, amount: 0.1 }] }],
+    ["credits.length", { credits: Array(65).fill({ to: 2, amount: 1 }) }],
+  ];
+  for (const [field, change] of cases) {
+    await assert.rejects(ledger.transfer({ ...payment, ...change }), { name: "InputError", field: `transfer.${field}` });
+    await assert.rejects(ledger.createTransfers([payment, { ...payment, ...change }]), { field: `transfers[1].${field}` });
+  }
+  await assert.rejects(ledger.createTransfers(Array(8193).fill(payment)), { field: "transfers.length" });
+  await assert.rejects(ledger.createTransfers(Array(8192).fill({ ...payment, reference: "a".repeat(512) })), { field: "transfers" });
+  await assert.rejects(ledger.transfer(payment, { timeoutMs: Infinity }), { field: "options.timeoutMs" });
+  await assert.rejects(ledger.getAccounts([1, 2 ** 60]), { field: "request.ids[1]" });
+  await assert.rejects(ledger.setAccountLimits([{ account: 1, maxBalance: -1 }]), { field: "request.changes[0].maxBalance" });
+  await assert.rejects(ledger.createAccount({ placement: { case: "shard", value: 0.5 } }), {
+    field: "request.accounts[0].placement.value",
+  });
+});
+
+test("a bad configuration names the field", () => {
+  const config = { endpoints: ["https://node-1:7400"], token: "token" };
+  const cases: [string, object][] = [
+    ["endpoints", { endpoints: [] }],
+    ["endpoints[0]", { endpoints: ["http://node-1:7400"] }],
+    ["token", { token: "" }],
+    ["ca_certificate", { ca_certificate: "ca.pem" }],
+    ["caCertificate", { caCertificate: "" }],
+  ];
+  for (const [field, change] of cases) assert.throws(() => new Ledger({ ...config, ...change }), { field: `config.${field}` });
+});
+
+test("concurrent transfers share requests, and each gets its own receipt and UUIDv7", async (context) => {
+  let requestCount = 0;
+  const createTransfers: Handlers["createTransfers"] = (...parameters) => {
+    requestCount++;
+    return payAll(...parameters);
+  };
+  const ledger = openLedger(context, await startNode(context, { createTransfers }));
+  const amounts = Array.from({ length: 2000 }, (_, index) => 2n ** 62n + BigInt(index));
+  const receipts = await Promise.all(amounts.map((amount) => ledger.transfer({ ...payment, amount })));
+  assert.deepEqual(
+    receipts.map(({ amount }) => amount),
+    amounts,
+  );
+  assert.equal(new Set(receipts.map(({ id }) => id).filter((id) => id[14] === "7")).size, amounts.length);
+  assert.equal(requestCount, 2);
+});
+
+test("calls leave a silent node, and what it has received stays in doubt", async (context) => {
+  let receivedCount = 0;
+  const silentNode = await startNode(context, {
+    getRouting: waitForever,
+    createTransfers() {
+      receivedCount++;
+      return waitForever();
+    },
+  });
+  const refusingNode = await startNode(context, {
+    createTransfers: () => ({ receipts: [{ status: Status.REFUSED, reason: "conflict" }] }),
+  });
+  const ledger = openLedger(context, silentNode, refusingNode);
+  // The budget ends before an attempt's own timeout, so only a probe can move the call.
+  const batches = await Promise.all([1, 2].map(() => ledger.createTransfers([payment], { timeoutMs: 9000 })));
+  const [unknown, refused] = batches.flat().sort((left, right) => left.status - right.status);
+  assert.deepEqual([receivedCount, unknown.status, refused.status], [1, Status.UNKNOWN, Status.REFUSED]);
+  assert.match(unknown.message, /conflict/);
+});
+
+test("a timeout or a close ends a call as unknown", async (context) => {
+  const ledger = openLedger(context, await startNode(context, { createTransfers: waitForever }));
+  const id = createId();
+  const receipt = await ledger.transfer({ ...payment, id: `{${id.toUpperCase()}}` }, { timeoutMs: 50 }).catch(getReceipt);
+  assert.deepEqual([receipt.id, receipt.status], [id, Status.UNKNOWN]);
+  const open = ledger.createTransfers([payment]);
+  ledger.close();
+  assert.match((await open)[0].message, /closed/);
+});
+
+test("a refused token or connection fails at once, as refused", async (context) => {
+  const refuse = () => Promise.reject(new ConnectError("the token is unknown", Code.Unauthenticated));
+  const ledger = openLedger(context, await startNode(context, { createTransfers: refuse, getAccounts: refuse }));
+  const { status, reason } = await ledger.transfer(payment).catch(getReceipt);
+  assert.deepEqual([status, reason], [Status.REFUSED, "unauthenticated"]);
+  await assert.rejects(ledger.getAccount(1), { code: Code.Unauthenticated });
+
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  await assert.rejects(openLedger(context, `http://127.0.0.1:${port}`).transfer(payment), /REFUSED: unavailable: .*ECONNREFUSED/);
+});
+
+test("the generated client retries reads, and sends a submission once", async (context) => {
+  let callCount = 0;
+  const failTwice = async () => (++callCount % 3 === 0 ? {} : Promise.reject(new ConnectError("starting", Code.Unavailable)));
+  const { rpc } = openLedger(context, await startNode(context, { getStatus: failTwice, createTransfers: failTwice }));
+  await rpc.getStatus({});
+  await assert.rejects(rpc.createTransfers({}), { code: Code.Unavailable });
+  assert.equal(callCount, 4);
+});
+
+test("the feed resumes from its cursor, and stops after a restore", async (context) => {
+  const endpoint = await startNode(context, {
+    async *watchTransfers({ cursor }) {
+      if (cursor === "aa") throw new ConnectError("the cursor's height 9 was lost in a restore", Code.FailedPrecondition);
+      yield { cursor: `${cursor}a` };
+      throw new ConnectError("stopping", Code.Unavailable);
+    },
+  });
+  const cursors: string[] = [];
+  const readFeed = async () => {
+    for await (const { cursor } of openLedger(context, endpoint).watchTransfers()) cursors.push(cursor);
+  };
+  await assert.rejects(readFeed, { name: "HistoryLostError" });
+  assert.deepEqual(cursors, ["a", "aa"]);
+});
+
+test("the feed stops at lost blocks until the loss is acknowledged", async (context) => {
+  const loss = { shard: 3, firstHeight: 7n };
+  const endpoint = await startNode(context, {
+    async *watchTransfers() {
+      yield { cursor: "a", events: [{ transfer: { kind: Kind.LOST_BLOCKS }, loss }] };
+    },
+  });
+  const ledger = openLedger(context, endpoint);
+  const otherLoss = { ...loss, firstHeight: 2 };
+  await assert.rejects(ledger.watchTransfers({}, { acknowledgedLosses: [otherLoss] }).next(), /shard 3 has lost blocks.*height 7/);
+  const feed = ledger.watchTransfers({}, { acknowledgedLosses: [loss] });
+  assert.equal((await feed.next()).value?.cursor, "a");
+  await feed.return();
+});
+
+test("the feed fails once an outage has spent its timeout", async (context) => {
+  const endpoint = await startNode(context, {
+    watchTransfers() {
+      throw new ConnectError("starting", Code.Unavailable);
+    },
+  });
+  await assert.rejects(openLedger(context, endpoint).watchTransfers({}, { timeoutMs: 100 }).next(), /starting/);
+});
+
+test("each fee account must be on its shard", () => {
+  assert.equal(new FeeAccounts([10n, 7n]).selectAccount(2n ** 60n + 1n), 7n);
+  assert.throws(() => new FeeAccounts([10n, 8n]), /8 is not on shard 1/);
+});
