@@ -1,6 +1,7 @@
 package callserver
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	requestEndDelay = 40 * time.Millisecond
 	// maxShedStreams limits the queues of a loop to about maxHeldBytes.
 	maxShedStreams = 1 << 20
+	// Up to minDroppedStreams reset streams stay in a queue until they are its first.
+	minDroppedStreams = 1024
 )
 
 // Refusal is the answer of Call.Shed. It belongs to one loop.
@@ -91,10 +94,19 @@ func (p *http2Protocol) queueRefusal(stream shedStream) {
 	if !p.isShedding {
 		p.isShedding, l.shedding = true, append(l.shedding, p.connection)
 	}
+	p.dropResetStreams()
 	stream.dueTime = l.refusalSchedule.addRefusal(l.now.Sub(processStartTime))
 	p.shedStreams = append(p.shedStreams, stream)
 	p.openShedCount++
 	l.shedStreamCount++
+}
+
+// dropResetStreams keeps a peer that takes no refusals from filling the loop's queues with streams that it resets.
+func (p *http2Protocol) dropResetStreams() {
+	if resetCount := len(p.shedStreams) - p.openShedCount; resetCount > max(p.openShedCount, minDroppedStreams) {
+		p.shedStreams = slices.DeleteFunc(p.shedStreams, func(stream shedStream) bool { return stream.refusal == nil })
+		p.connection.loop.shedStreamCount -= resetCount
+	}
 }
 
 // findShedStream returns nil unless the stream is open and waits for its refusal.

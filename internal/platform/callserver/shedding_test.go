@@ -169,6 +169,26 @@ func TestPeerThatTakesNoRefusalsIsClosed(t *testing.T) {
 	server.requireEmpty(t)
 }
 
+func TestResetStreamsLeaveTheQueueOfAPeerThatTakesNoRefusals(t *testing.T) {
+	server := newTestOwner().start(t, Options{LoopCount: 1})
+	c := server.dialHTTP2(t)
+	const openCount, resetCount = initialWindowBytes/len("shed") + 1, 100_000
+	c.writeTogether(func() {
+		for index := range uint32(openCount + resetCount) {
+			if _ = c.writeHeaders(2*index+1, "/shed", true, "authorization", "heavy"); index >= uint32(openCount) {
+				_ = c.framer.WriteRSTStream(2*index+1, http2.ErrCodeCancel)
+			}
+		}
+		_ = c.framer.WritePing(false, [8]byte{})
+	})
+	readFrame[*http2.PingFrame](c)
+	counts := make(chan int)
+	server.loops[0].Post(func() { counts <- server.loops[0].shedStreamCount })
+	if count := <-counts; count > 2*openCount+1 {
+		t.Errorf("the queue has %d streams, expected at most %d", count, 2*openCount+1)
+	}
+}
+
 func TestRefusalsAreDelayedOnlyAboveTheirRate(t *testing.T) {
 	for rate, expected := range map[time.Duration]time.Duration{maxRefusalRate: 0, 2 * maxRefusalRate: maxRefusalDelay} {
 		var schedule refusalSchedule
