@@ -132,7 +132,7 @@ func New(options Options) *Gateway {
 	context.AfterFunc(g.draining, g.pipelines.reviewOpenCalls)
 	g.authenticator = auth.NewAuthenticator(ledger, g.pipelines.reviewOpenCalls)
 	g.admission = admission.NewController(g.draining, options.MemoryBytes, factory)
-	g.admission.SetCongestionMeters(options.Node.GetForwardMeter(), ledger.Reader.GetMeter())
+	g.admission.SetCongestionMeters(options.Node.GetForwardMeter(), ledger.Reader.GetMeter(), factory)
 	if options.GetProverWait != nil {
 		g.admission.SetProverMeter(options.GetProverWait)
 	}

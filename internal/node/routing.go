@@ -25,7 +25,7 @@ const (
 	routedOperationsPerTask = 1024
 	// targetForwardTime bounds the time from an operation's arrival to its leader's answer on a saturated cluster. It is
 	// several round trips between regions, and above the target of reads, which are thus refused first.
-	targetForwardTime = 400 * time.Millisecond
+	targetForwardTime = 600 * time.Millisecond
 )
 
 // routingLoop runs the routers of several shards, apart from every replica's loop. So a shard that is busy or stuck

@@ -20,7 +20,7 @@ type queuedCall struct {
 	startTime time.Time
 }
 
-const sharedCallSize, forwardTarget, readTarget = 40, 400 * time.Millisecond, 300 * time.Millisecond
+const sharedCallSize, forwardTarget, readTarget = 40, 600 * time.Millisecond, 450 * time.Millisecond
 
 type sharedOutcome struct {
 	paymentCallCount, readCallCount, refusedPaymentCallCount int

@@ -50,8 +50,14 @@ func (c *Controller) SetProverMeter(getWait func() time.Duration) {
 }
 
 // SetCongestionMeters sets the meters of the node's forwards and of its point reads. It must precede the first call.
-func (c *Controller) SetCongestionMeters(forwards, reads *congestion.Meter) {
+func (c *Controller) SetCongestionMeters(forwards, reads *congestion.Meter, metrics promauto.Factory) {
 	c.policy.forwards, c.policy.reads = forwards, reads
+	for kind, meter := range map[string]*congestion.Meter{"operations": forwards, "reads": reads} {
+		metrics.NewCounterFunc(prometheus.CounterOpts{
+			Name: "pollard_api_congestions_total", Help: "Periods in which most admitted requests of a kind were late. A busy node then refuses the excess.",
+			ConstLabels: prometheus.Labels{"kind": kind},
+		}, func() float64 { return float64(meter.CountPeriods()) })
+	}
 }
 
 // ErrOverload is the error of a call that ShouldShed refuses.

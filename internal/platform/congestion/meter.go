@@ -11,9 +11,13 @@ import (
 const (
 	// A Meter remembers slotCount slots of slotTime. An older request no longer counts as open, so those that wait for a
 	// failed peer cannot fill the window.
-	slotTime, slotCount = 50 * time.Millisecond, 20
-	// Congestion begins once most requests have been late for lateTime, so the burst after a stall or a failover is none.
-	lateTime = 250 * time.Millisecond
+	slotTime, slotCount = 50 * time.Millisecond, 80
+	// The rate is that of the newest rateSlotCount slots.
+	rateSlotCount = 20
+	// Congestion begins once most requests have been late for lateTime, so the backlog after a stall or a failover is none.
+	lateTime = time.Second
+	// shortLateTime suffices if the open elements would take maxBacklogTime at the present rate.
+	shortLateTime, maxBacklogTime = 250 * time.Millisecond, 3 * time.Second
 	// It ends holdTime after most requests last took over half of the target.
 	holdTime = 2 * time.Second
 )
@@ -27,13 +31,14 @@ type Meter struct {
 	target time.Duration
 	// isCongested is set while congestionEnd lies ahead, as of the newest slot.
 	isCongested atomic.Bool
+	periodCount atomic.Uint64
 
 	mutex sync.Mutex
 	// Slot n begins n*slotTime after origin. slots has those up to slotNumber, each at its number modulo slotCount.
 	origin     time.Time
 	slotNumber int
 	slots      [slotCount]slot
-	// total is the sum of slots.
+	// total has the open elements of all slots, and the finished ones of the newest rateSlotCount.
 	total slot
 	// These count the requests that have finished in the newest slot: all, those above target, and those above half of it.
 	requestCount, lateCount, slowCount int
@@ -89,7 +94,20 @@ func (m *Meter) IsFull(now time.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advanceSlots(now)
-	return m.isCongested.Load() && m.total.openCount > int(time.Duration(m.total.finishedCount)*m.target/(slotCount*slotTime))
+	return m.isCongested.Load() && m.hasBacklogOf(m.target)
+}
+
+// hasBacklogOf reports whether the open elements take longer than duration at the present rate.
+func (m *Meter) hasBacklogOf(duration time.Duration) bool {
+	return m.total.openCount > int(time.Duration(m.total.finishedCount)*duration/(rateSlotCount*slotTime))
+}
+
+// CountPeriods returns how often congestion has begun.
+func (m *Meter) CountPeriods() uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.periodCount.Load()
 }
 
 func (m *Meter) computeSlotNumber(at time.Time) int { return int(at.Sub(m.origin) / slotTime) }
@@ -107,12 +125,18 @@ func (m *Meter) advanceSlots(now time.Time) {
 		return
 	}
 	m.judgeSlot(m.origin.Add(time.Duration(m.slotNumber) * slotTime))
-	m.isCongested.Store(now.Before(m.congestionEnd))
+	isCongested := now.Before(m.congestionEnd)
+	if wasCongested := m.isCongested.Swap(isCongested); isCongested && !wasCongested {
+		m.periodCount.Add(1)
+	}
 	for next := max(m.slotNumber, number-slotCount) + 1; next <= number; next++ {
 		expired := &m.slots[next%slotCount]
 		m.total.openCount -= expired.openCount
 		m.total.finishedCount -= expired.finishedCount
 		*expired = slot{}
+		unrated := &m.slots[(next+slotCount-rateSlotCount)%slotCount]
+		m.total.finishedCount -= unrated.finishedCount
+		unrated.finishedCount = 0
 	}
 	m.slotNumber = number
 }
@@ -127,7 +151,11 @@ func (m *Meter) judgeSlot(start time.Time) {
 	case m.lateStart.IsZero():
 		m.lateStart = start
 	}
-	isLasting := !m.lateStart.IsZero() && start.Sub(m.lateStart) >= lateTime
+	requiredTime := lateTime
+	if m.hasBacklogOf(maxBacklogTime) {
+		requiredTime = shortLateTime
+	}
+	isLasting := !m.lateStart.IsZero() && start.Sub(m.lateStart) >= requiredTime
 	if isLasting || start.Before(m.congestionEnd) && 2*m.slowCount > m.requestCount {
 		m.congestionEnd = start.Add(holdTime)
 	}

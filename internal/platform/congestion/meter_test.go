@@ -50,9 +50,12 @@ func (q *queueModel) offerLoad(duration time.Duration, offeredCount, lostCount, 
 func TestWindowKeepsTheCapacityAndBoundsTheLatency(t *testing.T) {
 	for _, offeredCount := range []int{12, 20, 40} {
 		q := newQueueModel()
-		q.offerLoad(5*time.Second, offeredCount, 0, testCapacity)
+		q.offerLoad(8*time.Second, offeredCount, 0, testCapacity)
 		if result := q.offerLoad(20*time.Second, offeredCount, 0, testCapacity); result.finishedCount < 20_000*testCapacity || result.maxLatency > testTarget*11/10 {
 			t.Errorf("%d offered per millisecond give %+v, expected the whole capacity within %s", offeredCount, result, testTarget)
+		}
+		if count := q.meter.CountPeriods(); count != 1 {
+			t.Errorf("%d offered per millisecond give %d periods of congestion, expected 1", offeredCount, count)
 		}
 		q.offerLoad(time.Second, testCapacity/2, 0, testCapacity)
 		if result := q.offerLoad(time.Second, testCapacity/2, 0, testCapacity); result.refusedCount > 0 || result.maxLatency > 0 {
@@ -64,8 +67,8 @@ func TestWindowKeepsTheCapacityAndBoundsTheLatency(t *testing.T) {
 func TestFailedPeerAndStallAreNoCongestion(t *testing.T) {
 	q := newQueueModel()
 	refusedCount := q.offerLoad(10*time.Second, 2, 2, testCapacity).refusedCount
-	refusedCount += q.offerLoad(time.Second, 2, 0, 0).refusedCount
-	if refusedCount += q.offerLoad(time.Second, 2, 0, testCapacity).refusedCount; refusedCount > 0 {
+	refusedCount += q.offerLoad(time.Second, 5, 0, 0).refusedCount
+	if refusedCount += q.offerLoad(2*time.Second, 5, 0, testCapacity).refusedCount; refusedCount > 0 {
 		t.Errorf("%d requests were refused, expected none", refusedCount)
 	}
 }

@@ -18,7 +18,7 @@ func (e *executor) renewCall(key forwardKey) {
 }
 
 // tickCalls ends the waits that have timed out. Each other large call gets an empty reply, which keeps its router from
-// resending it: a resend would void the replies that are due, and repeat the reads. For small calls, these replies would cost
+// resending it: a resend would repeat the reads. For small calls, these replies would cost
 // a slow loop more than the resends do.
 func (e *executor) tickCalls() {
 	timeoutTicks := e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps)

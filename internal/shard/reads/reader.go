@@ -27,8 +27,9 @@ import (
 const (
 	// MaxTimeout limits a read, apart from its wait for the confirmation of a closure. It covers a failover of either kind.
 	MaxTimeout = 5 * time.Second
-	// targetCallTime bounds the latency of a call on a saturated cluster. It covers a confirmation and the slowest of many shards.
-	targetCallTime = 300 * time.Millisecond
+	// targetCallTime bounds the latency of a call on a saturated cluster. It covers a confirmation and the slowest of many shards,
+	// in the most distant region.
+	targetCallTime = 450 * time.Millisecond
 	// A call waits for others for at most baseBatchInterval, plus requestInterval for each shard request of the previous batch,
 	// and maxBatchInterval in all. A confirmation costs about 0.4 ms of CPU time, and a request 10 to 100 µs.
 	baseBatchInterval = 3 * time.Millisecond

@@ -79,7 +79,7 @@ func TestMeterCountsEachAnswerFromItsArrival(t *testing.T) {
 	const target = 300 * time.Millisecond
 	s := newSlowLeader()
 	s.Meter = congestion.NewMeter(s.Loop.Now(), target)
-	for index := range 4 {
+	for index := range 6 {
 		arrivalTime := s.Loop.Now()
 		s.Meter.StartRequest(arrivalTime, 1)
 		s.scheduler.RunFor(target + time.Millisecond)
