@@ -80,6 +80,9 @@ read, the reader polled every open step, and every read that took 200 ms was rep
 | **A budget of hedges that timely answers refill** (`router/hedge_budget.go`) | With all replicas 3 s behind, 2,000 reads make under 2,200 queries. 512 reads leave one silent replica within 100 ms of their timeout |
 | One message for all shards of a node | Not built. Calls already share a request for each shard, and requests a write. Encoding and decoding all messages was under 3% of a node's time |
 
+In the next whole run, with the other fixes of that collapse, the routers' ticks took 1.9% of the nodes' time, against 3.8% in the first healthy run. The heap was half of that. Keys of 8 bytes
+instead of `time.Time` then took `BenchmarkQueue` from 4.8–5.6 to 3.4–4.0 µs.
+
 ## One machine
 
 450,000 offered a second for 12 s on 64 shards, 30% across them, with 40 million accounts and real proofs, in three alternating pairs. No answer was wrong.

@@ -25,3 +25,15 @@ func TestQueueMatchesASortedList(t *testing.T) {
 		expected = expected[dueCount:]
 	}
 }
+
+// BenchmarkQueue has the entries of a router at the national peak: one for each retry, and then one for each poll.
+func BenchmarkQueue(b *testing.B) {
+	var queue Queue[*int]
+	for now, item := time.Now(), new(int); b.Loop(); now = now.Add(25 * time.Millisecond) {
+		for range 12 {
+			queue.Push(now.Add(200*time.Millisecond), item)
+			queue.Push(now.Add(time.Second), item)
+		}
+		queue.PopDue(now)
+	}
+}
