@@ -217,11 +217,14 @@ func (h *historyCopier) readUploadedBlocks() {
 	h.env.Chain.ListShardEntries(h.env.Shard, first, count, func(entries []block.Entry, listErr error) {
 		h.env.Loop.Post(func() {
 			var blocks []store.ExportedBlock
+			config := h.env.view.Config
 			h.runStep(func() (err error) {
 				if len(entries) == 0 {
 					return cmp.Or(listErr, fmt.Errorf("the orderers have no entry of block %d", first))
 				}
-				blocks, err = attempt.complete.WithContext(attempt.ctx).ReadUploadedBlocks(entries)
+				if blocks, err = attempt.complete.WithContext(attempt.ctx).ReadUploadedBlocks(entries); err == nil {
+					blocks, err = selectAllowedBlocks(config, h.env.Shard, blocks)
+				}
 				return err
 			}, func() { h.saveBlocks(blocks) })
 		})
