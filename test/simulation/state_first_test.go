@@ -78,7 +78,8 @@ func (s *simulation) waitForStateOnlyReplicas(expectedCount int) {
 }
 
 func (s *simulation) requireHistoryHolders(expected ...string) {
-	if s.observeNodes(); !slices.Equal(s.config.GetPlacements()[0].GetHistoryHolders(), expected) {
+	s.observeNodes()
+	if !slices.Equal(s.config.GetPlacements()[0].GetHistoryHolders(), expected) {
 		s.failf("shard 0 has the placement %v, expected the history holders %v", s.config.GetPlacements()[0], expected)
 	}
 }
@@ -214,7 +215,8 @@ func TestCrashAtEveryWriteOfAStateFirstCopy(t *testing.T) {
 				if !strings.Contains(operation.Path, "shard-0000.") && (operation.Kind != errorfs.OpRename || !strings.HasSuffix(operation.Path, "shard-0000")) {
 					return nil
 				}
-				if remaining--; remaining != -1 {
+				remaining--
+				if remaining != -1 {
 					return nil
 				}
 				victim.mayFail = true
@@ -351,7 +353,8 @@ func TestPreviousClusterVersionCopiesWholeStores(t *testing.T) {
 			s.growHistory()
 			defer s.dropMessages(isReplayFromGenesis)()
 			s.emptyReplica(s.listReplicas(0)[1])
-			if s.requireRecovery(); s.coverage[historyCopyMessage] > 0 != expectsStateFirst {
+			s.requireRecovery()
+			if s.coverage[historyCopyMessage] > 0 != expectsStateFirst {
 				s.failf("cluster version %d has copied %d histories after their state", activeVersion, s.coverage[historyCopyMessage])
 			}
 		}, copyStateFirst, func(p *parameters) { p.activeVersion = activeVersion })

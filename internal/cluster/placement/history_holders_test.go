@@ -54,7 +54,8 @@ func TestOldCopyStaysUntilAMajorityHasTheHistory(t *testing.T) {
 		if current := config.GetPlacements()[0]; IsMoving(current) || !slices.Equal(current.GetHistoryHolders(), test.expected) {
 			t.Errorf("%s: the placement is %v, expected no move and the history holders %v", name, current, test.expected)
 		}
-		if StepAutomaticMoves(config, surveyReplicas(view, "c"), nil); chain.HostsShard(config, 0, "d") {
+		StepAutomaticMoves(config, surveyReplicas(view, "c"), nil)
+		if chain.HostsShard(config, 0, "d") {
 			t.Errorf("%s: with two complete replicas the placement is %v, expected no copy on d", name, config.GetPlacements()[0])
 		}
 	}
@@ -116,7 +117,8 @@ func TestWorkingReplicaIsNotSwappedForASecondStateOnlyOne(t *testing.T) {
 	} {
 		view := newSingleShardView(&wire.Placement{Replicas: []string{"a", "b", "c"}, Learners: []string{"d"}, Outgoing: "c"})
 		chain.FindNode(view.Config, "c").Presence = test.presence
-		if AdvanceMoves(view.Config, surveyReplicas(view, test.stateOnlyNodes...)); chain.IsReplica(view.Config, 0, "d") != test.expectsSwap {
+		AdvanceMoves(view.Config, surveyReplicas(view, test.stateOnlyNodes...))
+		if chain.IsReplica(view.Config, 0, "d") != test.expectsSwap {
 			t.Errorf("%s: the placement is %v, expected a swap: %t", name, view.Config.GetPlacements()[0], test.expectsSwap)
 		}
 	}

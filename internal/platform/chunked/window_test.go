@@ -256,7 +256,8 @@ func TestOneDownloadScalesItsChunksToALongLink(t *testing.T) {
 		download()
 		scheduler.RunFor(duration)
 		expectedCount := scaleCounts[link.expectedScale]
-		if delete(scaleCounts, link.expectedScale); expectedCount == 0 || len(scaleCounts) > 1 || scaleCounts[MaxChunkScale] > 1 {
+		delete(scaleCounts, link.expectedScale)
+		if expectedCount == 0 || len(scaleCounts) > 1 || scaleCounts[MaxChunkScale] > 1 {
 			t.Errorf("link %v had %d chunks of the expected scale, and these others: %v", link, expectedCount, scaleCounts)
 		}
 		if scale := window.ComputeChunkScale("peer", 0); scale != 1 {

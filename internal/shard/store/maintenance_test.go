@@ -15,7 +15,8 @@ func TestOnlyABusyStoreGrowsItsMemtables(t *testing.T) {
 		for number := 1; number <= blockCount; number++ {
 			previous := f.store.flush.indexedNumber
 			f.commitThrough(number)
-			if f.scheduler.RunFor(blockInterval); f.store.flush.indexedNumber != previous {
+			f.scheduler.RunFor(blockInterval)
+			if f.store.flush.indexedNumber != previous {
 				flushCount++
 			}
 		}
@@ -33,10 +34,12 @@ func TestChangesOfARunningFlushAreNotInMemory(t *testing.T) {
 	f := newFixture(t, newHistory(t, 1, 3, 4), 1)
 	f.tuning = Tuning{}
 	requireNoError(t, f.openStore())
-	if f.commitThrough(3); !f.store.HasChangesInMemory(2) {
+	f.commitThrough(3)
+	if !f.store.HasChangesInMemory(2) {
 		t.Fatal("before any flush, the changes of block 3 are not in memory")
 	}
-	if f.store.FlushTip(); f.store.HasChangesInMemory(2) || !f.store.HasChangesInMemory(3) {
+	f.store.FlushTip()
+	if f.store.HasChangesInMemory(2) || !f.store.HasChangesInMemory(3) {
 		t.Errorf("during the flush of block 3, HasChangesInMemory is %t after block 2 and %t after block 3, expected false and true",
 			f.store.HasChangesInMemory(2), f.store.HasChangesInMemory(3))
 	}

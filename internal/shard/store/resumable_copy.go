@@ -144,7 +144,8 @@ func (i *HistoryInstaller) EndFile(source string, fileIndex int) error {
 // DiscardFile closes the current file, if any. The next Append starts another.
 func (i *HistoryInstaller) DiscardFile() error {
 	file := i.partial
-	if i.partial = nil; file == nil {
+	i.partial = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

@@ -37,7 +37,8 @@ func (f *fixture) downloadHistory(fileSet *FileSet, endIndex int) (_ *HistoryIns
 func (f *fixture) finishHistory(fileSet *FileSet) []string {
 	f.t.Helper()
 	files, names, err := f.downloadHistory(fileSet, len(fileSet.Files))
-	if requireNoError(f.t, err); !files.IsComplete() {
+	requireNoError(f.t, err)
+	if !files.IsComplete() {
 		f.t.Fatalf("the copy is incomplete after the files %v", names)
 	}
 	requireNoError(f.t, files.GetInstaller().Finish())

@@ -188,7 +188,8 @@ func TestReopenTakesOverOnlyAnIndexedState(t *testing.T) {
 		f.waitFor(closed.Close)
 		var err error
 		f.store, err = Reopen(f.getOptions(), closed)
-		if requireNoError(t, err); (f.store.state == closed.state) != isFlushed {
+		requireNoError(t, err)
+		if (f.store.state == closed.state) != isFlushed {
 			t.Errorf("with isFlushed %t, the store has taken over the state: %t", isFlushed, !isFlushed)
 		}
 		f.finishAndVerify()
