@@ -128,7 +128,7 @@ func BenchmarkRegionsLink(b *testing.B) {
 func startConfiguredRegions(b *testing.B) []*region {
 	regions := startRegions(b, regionRoundTrips)
 	for _, location := range regions {
-		_, err := location.runCommand("ip", strings.Fields(fmt.Sprintf("route replace 10.77.0.0/16 dev %s %s", tunnelName, *routeFlags))...)
+		_, err := location.runCommand("ip", strings.Fields(fmt.Sprintf("route replace 198.18.0.0/16 dev %s %s", tunnelName, *routeFlags))...)
 		if err == nil && *kernelSettings != "" {
 			_, err = location.runCommand("sysctl", "--load="+*kernelSettings)
 		}

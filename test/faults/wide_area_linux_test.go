@@ -41,7 +41,7 @@ type delayedPacket struct {
 // have their real effect, which they do not have behind the proxies of type network.
 func startRegions(t testing.TB, roundTrips [][]time.Duration) (regions []*region) {
 	for index := range roundTrips {
-		added := &region{name: string(rune('a' + index)), address: fmt.Sprintf("10.77.%d.1", index)}
+		added := &region{name: string(rune('a' + index)), address: fmt.Sprintf("198.18.%d.1", index)}
 		if err := runOnNewThread(added.createNamespace); errors.Is(err, os.ErrPermission) {
 			t.Skipf("network namespaces need root: %v", err)
 		} else {
