@@ -205,7 +205,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	trust, renewalTicks := trustCheck{transport: t, certificate: recipient.certificate}, 1+rand.IntN(maxRenewalTicks)
 	var padding warmUp
 	if q == target.bulk && keepsIdleWindows() {
-		padding = newWarmUp(t.options.Role, recipient.Role)
+		padding = newWarmUp(t.options.Role, recipient.Role, time.Now())
 	}
 	for idleTicks, revokedTicks, paddingBytes := 0, 0, 0; ; {
 		for unsent := batch; (len(unsent) > 0 || idleTicks == pingTicks || paddingBytes > 0) && ctx.Err() == nil; idleTicks = 0 {

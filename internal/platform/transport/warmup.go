@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,6 +24,9 @@ const (
 	// target, and losses may keep the window below it for good.
 	paddingWindowCount = 3
 	paddingPeriod      = time.Hour
+	// maxWarmUpDelay spreads the padding of a region's connections, which all open together when it returns. It ends
+	// before the leaders return.
+	maxWarmUpDelay = 3 * time.Second
 )
 
 // socketState is what the kernel reports about a connection.
@@ -36,10 +40,11 @@ type socketState struct {
 // warmUp decides the padding of one connection. The zero value sends none.
 type warmUp struct {
 	targetBytes int
+	startTime   time.Time
 	budget      *rate.Limiter
 }
 
-func newWarmUp(sender, recipient wire.Role) warmUp {
+func newWarmUp(sender, recipient wire.Role, now time.Time) warmUp {
 	targetBytes := nodeWindowBytes
 	switch {
 	case sender == wire.RoleOrderer && recipient == wire.RoleOrderer:
@@ -48,12 +53,12 @@ func newWarmUp(sender, recipient wire.Role) warmUp {
 		return warmUp{}
 	}
 	budgetBytes := paddingWindowCount * targetBytes
-	return warmUp{targetBytes, rate.NewLimiter(rate.Limit(float64(budgetBytes)/paddingPeriod.Seconds()), budgetBytes)}
+	return warmUp{targetBytes, now.Add(rand.N(maxWarmUpDelay)), rate.NewLimiter(rate.Limit(float64(budgetBytes)/paddingPeriod.Seconds()), budgetBytes)}
 }
 
 // computePaddingBytes returns one window or 0, so that the next message waits for at most a round trip.
 func (w warmUp) computePaddingBytes(state socketState, now time.Time) int {
-	if state.minRoundTrip < minWarmUpRoundTrip || !state.isIdle || state.windowBytes >= w.targetBytes || !w.budget.AllowN(now, state.windowBytes) {
+	if now.Before(w.startTime) || state.minRoundTrip < minWarmUpRoundTrip || !state.isIdle || state.windowBytes >= w.targetBytes || !w.budget.AllowN(now, state.windowBytes) {
 		return 0
 	}
 	return state.windowBytes

@@ -25,7 +25,7 @@ func TestWarmUpPadsOnlyIdleDistantConnectionsWithinItsBudget(t *testing.T) {
 		{"one region", wire.RoleNode, wire.RoleNode, socketState{2 * time.Millisecond, initialWindow, true}, 2, 0},
 		{"a prover", wire.RoleNode, wire.RoleProver, socketState{distant, initialWindow, true}, 2, 0},
 	} {
-		w, now, total := newWarmUp(test.sender, test.recipient), time.Now(), 0
+		w, now, total := newWarmUp(test.sender, test.recipient, time.Now()), time.Now().Add(maxWarmUpDelay), 0
 		for range 1000 {
 			if byteCount := w.computePaddingBytes(test.state, now); byteCount > 0 {
 				total, test.state.windowBytes = total+byteCount, test.state.windowBytes*test.growth
