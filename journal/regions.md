@@ -78,6 +78,9 @@ The first whole run had a wait for provers of 96 ms at the median and 730 at p99
 
 The rule for slow provers was not kept: it gains only when provers are short, and would delay a small pool that has no alternative. On quiet hosts the change gains 10 ms at p99.
 
+A later whole run, with these changes and 39 provers instead of 27, had a wait of 48 ms at the median and 368 at p99. That includes the job's transfer and the proof's verification. The typical node's mean was 35 to 48 ms, and one
+starved node's 138. Probes were 12% of the first attempts, since each of 24 nodes sent two a second. A cluster now sends at most as many as 6 nodes would. In the model that cut the jobs for each proof from 1.33 to 1.21 with 39 provers, at the same latency.
+
 ## A distant region is not slow
 
 [The rule](failure-detection.md) of twice another's latency plus 50 ms was thought to cover regions. It does when idle. But a shard returns only to a node within two thirds of that: 77 ms, against c's floor of 60 to 70.
@@ -97,7 +100,7 @@ CUBIC is not permitted in this kernel's namespaces, so it was not measured. At 3
 The API's window of 512 KiB a stream and raft's 16 MiB in flight suffice by calculation.
 
 After a region's loss, the log and the runs move to connections that have never carried data. In the second whole run, the new leader's first commit took 750 ms. An idle bulk connection between regions now sends
-one window of padding every 200 ms until its window is 4 MiB between orderers, or 1 MiB from a node. It uses the kernel's own round trip, so a busy loopback never triggers it.
+one window of padding every 200 ms until its window is 4 MiB between orderers, or 1 MiB from a node. It uses the kernel's own round trip, so a busy loopback never triggers it. A random delay of up to 3 s, added after these measurements, spreads the 0.5 GB that a returning region of the target would get and send.
 
 | Region a is cut off at 30,000 a second, two alternating runs | Worst second from b | From c | After the return |
 | --- | --- | --- | --- |

@@ -34,6 +34,8 @@ const (
 	maxProposalDelayTicks = 40
 	// probeTicks separates the redundant jobs that measure a slow, idle prover again.
 	probeTicks = 40
+	// A prover reports its speed to every node, so a larger cluster sends only as many probes as probingNodeCount nodes.
+	probingNodeCount = 6
 	// reportsPerProof sets the report interval, between one tick and maxReportTicks.
 	reportsPerProof = 16
 	maxReportTicks  = prover.MaxReportTicks

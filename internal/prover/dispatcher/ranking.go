@@ -49,7 +49,7 @@ func (d *Dispatcher) probeIdleProver(job *job, chosen *remoteProver) {
 			// The previous probe has not arrived either. Its job ended elsewhere before its attempt could time out.
 			probed.jobLoss.last = max(probed.jobLoss.last, probed.nextProbeTick-probeTicks)
 		}
-		probed.nextProbeTick, d.nextProbeTick = d.ticks+probeTicks, d.ticks+probeTicks/2
+		probed.nextProbeTick, d.nextProbeTick = d.ticks+probeTicks, d.ticks+probeTicks/2*max(1, len(d.config.GetNodes())/probingNodeCount)
 		d.sendAttempt(job, probed, "probe")
 	}
 }

@@ -45,6 +45,7 @@ type regionalResult struct {
 
 func runRegionalLoad(t testing.TB, load regionalLoad, duration time.Duration) regionalResult {
 	c := newTestCluster(t, clusterOptions{seed: 1, nodeCount: 24, shardCount: 64, proverCount: load.proverCount, workerCount: 8, maxBlocksPerProof: 1})
+	c.changeConfig(func(config *wire.Config) { config.Nodes = slices.Repeat([]*wire.NodeConfig{{}}, len(c.nodes)) })
 	c.network.MaxLatency, c.network.GetLinkDelay = load.maxLatency, func(from, to string) time.Duration { return getRoundTrip(from, to) / 2 }
 	link, distantCount := c.NewProcess(), 0
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
@@ -115,6 +116,19 @@ func TestDistantProversTakeWhatTheRegionCannot(t *testing.T) {
 	c.latencies = nil
 	c.runLoad(2 * time.Second)
 	c.requireResults(proofTime + 2*70*time.Millisecond + dispatchTime)
+}
+
+func TestNodeOfALargeClusterProbesRarely(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 4, workerCount: 4})
+	c.changeConfig(func(config *wire.Config) { config.Nodes = slices.Repeat([]*wire.NodeConfig{{}}, 4*probingNodeCount) })
+	slower := c.provers["prover-1"]
+	slower.slowdown = 1.4
+	c.runLoad(2 * time.Second)
+	slower.jobCount = 0
+	if c.runLoad(10 * time.Second); slower.jobCount < 4 || slower.jobCount > 6 {
+		t.Errorf("the slower prover got %d jobs in 10 s, expected a probe every 2 s", slower.jobCount)
+	}
 }
 
 // BenchmarkRegions reports the simulated time from a seal to its proof.
