@@ -149,8 +149,9 @@ func NewRefused(shard block.ShardID, refusal Refusal) Receipt {
 }
 
 // ToUndecided returns what a caller is told about an operation with the receipt r, which IsEscrow, until its coordinator answers.
+// A failover can drop an escrow that is not final, so the result then names none.
 func (r *Receipt) ToUndecided() Receipt {
-	return Receipt{Status: StatusUnknown, IsEscrow: true, Shard: r.Shard}
+	return Receipt{Status: StatusUnknown, IsEscrow: r.Status == StatusFinal, Shard: r.Shard}
 }
 
 // IsHoldWithUnknownEnding reports whether r is a lookup's answer about a final hold that may have ended. Such a receipt is

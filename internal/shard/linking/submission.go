@@ -123,7 +123,7 @@ func (s *submission) recordUpdate(at target, stage block.Stage, update receipt.U
 			s.addStep(step{kind: cancellationStep, first: at.index, end: at.index + 1})
 		}
 	case answer.IsEscrow, stage == block.StagePayout && !answer.Status.IsPending() && !answer.Status.IsOrdered():
-		s.reportAnswer(at.index, answer.ToUndecided(), true)
+		s.reportAnswer(at.index, s.members[at.index].answer.ToUndecided(), true)
 	default:
 		s.reportAnswer(at.index, answer, update.Last)
 	}

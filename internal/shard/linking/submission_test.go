@@ -8,6 +8,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 const testShardCount = 3
@@ -24,6 +25,8 @@ type fixture struct {
 	routed    []string
 	answerers map[byte]func(receipt.Receipt, bool)
 	answers   []string
+	// lastAnswers has the newest receipt of each operation.
+	lastAnswers []receipt.Receipt
 }
 
 // submit makes a call with one group for each of groups, which has its payers.
@@ -39,10 +42,12 @@ func submit(t *testing.T, wait receipt.Wait, groups ...[]block.AccountID) *fixtu
 		}
 	}
 	f := &fixture{T: t, answerers: map[byte]func(receipt.Receipt, bool){}, answers: make([]string, len(operations))}
+	f.lastAnswers = make([]receipt.Receipt, len(operations))
 	routes := &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return time.Time{} }, Route: f.routeOperations}
 	routes.Submit(operations, receipt.Options{Wait: wait, Timeout: time.Minute}, func(updates []receipt.Update) {
 		for _, update := range updates {
 			f.answers[update.Index] += strings.TrimSuffix(fmt.Sprint(update.Status, ":", update.Refusal), ":")
+			f.lastAnswers[update.Index] = update.Receipt
 		}
 	})
 	return f
@@ -124,4 +129,28 @@ func TestGroupIsAcceptedOnlyByItsCoordinator(t *testing.T) {
 	}
 	f.finishOperations(final, 0, 1)
 	f.requireAnswers("accepted,accepted")
+}
+
+func TestReceiptIsInEscrowOnlyOnceTheEscrowIsFinal(t *testing.T) {
+	for status, expected := range map[receipt.Status]bool{receipt.StatusAccepted: false, receipt.StatusFinal: true} {
+		funding := escrowed
+		funding.Status = status
+		f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2})
+		f.finishOperations(funding, 1)
+		if status == receipt.StatusFinal {
+			f.finishOperations(receipt.NewRefused(1, receipt.RefusalOverloaded), 0, 1)
+		}
+		if answer := f.lastAnswers[1]; answer.Status != receipt.StatusUnknown || answer.IsEscrow != expected {
+			t.Errorf("a submission whose escrow is %s got %+v, expected status unknown with IsEscrow %t", status, answer, expected)
+		}
+		routes := &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return time.Time{} }}
+		routes.LookUpIn = func(_ block.ShardID, _ []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
+			done([]receipt.Receipt{funding})
+		}
+		var answers []receipt.Receipt
+		routes.Lookup([]receipt.Lookup{{Key: block.Key{From: 2}}}, query.Options{}, func(found []receipt.Receipt) { answers = found })
+		if len(answers) != 1 || answers[0].Status != receipt.StatusUnknown || answers[0].IsEscrow != expected {
+			t.Errorf("a lookup whose escrow is %s got %+v, expected status unknown with IsEscrow %t", status, answers, expected)
+		}
+	}
 }
