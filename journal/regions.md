@@ -109,6 +109,19 @@ one window of padding every 200 ms until its window is 4 MiB between orderers, o
 
 The SDK also leaves a silent node after one round trip instead of two, so that a resend from c more often reaches the new leader's first block. The worst second from c after a node's pause was 1,017 ms before, and 857, 963 and 885 after.
 
+## What still misses at a million a second
+
+This is one run of the whole target on separate machines, with real proofs of 380 ms, and region a cut off for 60 s. The figures are for calls of about 40 payments, whose normal second has a p99 of 1.1 to 1.4 s.
+
+| Event | Worst second's p99 | What the logs show |
+| --- | --- | --- |
+| The cut | 2.7 s, against a goal of 2 | An ordering leader after 0.4 s, and all 22 shard leaders after 0.8 s, as in the rig. 27 jobs then timed out on their way to provers. The rest was not traced |
+| The ordering leader returns, 6 s after the region | 1.6 s | The handover took 90 ms. Four nodes in c counted as slow a second later, and two shards moved |
+| The shards return, 10 to 22 s after it | 2.0 and 3.3 s | The bad seconds begin with those in which nodes in a took shards |
+
+**So the return does disturb.** The likely cause is that a shard returns once its own replica is current, while the same node still catches up on the others. That is an inference from the timing. The rig's backlog is too small to show it.
+The next step would be to let a node avoid leading until all of its replicas are current.
+
 ## Not built
 
 | Idea | Would save | Why not |
