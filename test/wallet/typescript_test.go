@@ -45,7 +45,8 @@ func TestOpenAPIDocumentMatchesTheJSONAPI(t *testing.T) { requireScriptSuccess(t
 
 func TestTypeScriptSDKSurvivesAKilledAndAPausedNode(t *testing.T) {
 	const accountCount = 120
-	cluster, command := startScriptCluster(t, "cluster-faults", harness.Options{Accounts: accountCount, Shards: 3}, fmt.Sprint(accountCount))
+	options := harness.Options{Accounts: accountCount, Shards: 3, Arguments: []string{"--tls"}}
+	cluster, command := startScriptCluster(t, "cluster-faults", options, fmt.Sprint(accountCount))
 	var diagnostics bytes.Buffer
 	command.Stderr = &diagnostics
 	input, inputErr := command.StdinPipe()

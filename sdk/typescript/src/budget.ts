@@ -1,5 +1,5 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { parseInteger } from "./input.js";
+import { failInput, parseInteger } from "./input.js";
 
 export interface CallOptions {
   /** The limit of the call with all its attempts. The default is the client's. */
@@ -17,6 +17,20 @@ export function parseTimeout(timeoutMs: number): number {
   return Number(parseInteger(timeoutMs, "options.timeoutMs", 1n, 2n ** 31n - 1n));
 }
 
+const abortHandlers = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** Many calls share a signal. Adding a listener takes time in proportion to their number, so each signal gets only one. */
+function getAbortHandlers(signal: AbortSignal): Set<() => void> {
+  const known = abortHandlers.get(signal);
+  if (known) return known;
+  const handlers = new Set<() => void>();
+  signal.addEventListener("abort", () => {
+    for (const handle of handlers) handle();
+  });
+  abortHandlers.set(signal, handlers);
+  return handlers;
+}
+
 /** The time that one call has for its attempts and the delays between them. Its owner must call `release`. */
 export class Budget {
   /** Why the call must end, once it must. */
@@ -24,22 +38,22 @@ export class Budget {
   readonly #startedAt = performance.now();
   readonly #timeoutMs: number;
   readonly #timer: NodeJS.Timeout;
-  readonly #signal?: AbortSignal;
+  readonly #abortHandlers?: Set<() => void>;
   readonly #handleAbort = () => this.#expire("the caller has aborted the call", Code.Canceled);
   #interruptWait?: (error: ConnectError) => void;
   #retryCount = 0;
 
   constructor(timeoutMs: number, signal?: AbortSignal) {
     this.#timeoutMs = parseTimeout(timeoutMs);
-    this.#signal = signal;
-    signal?.addEventListener("abort", this.#handleAbort);
+    if (signal !== undefined && !(signal instanceof AbortSignal)) failInput("options.signal", signal, "an AbortSignal");
+    this.#abortHandlers = signal && getAbortHandlers(signal).add(this.#handleAbort);
     this.#timer = setTimeout(() => this.#expire(`the timeout of ${timeoutMs} ms has passed`, Code.DeadlineExceeded), this.#timeoutMs);
     if (signal?.aborted) this.#handleAbort();
   }
 
   release(): void {
     clearTimeout(this.#timer);
-    this.#signal?.removeEventListener("abort", this.#handleAbort);
+    this.#abortHandlers?.delete(this.#handleAbort);
   }
 
   /** It grows with the call's age, so that an attempt on a slow link gets enough time in the end. */

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 import { Code, ConnectError, createCapture, createId, FeeAccounts, Kind, Ledger, type ReceiptError, Status } from "../src/index.js";
@@ -112,6 +112,17 @@ test("a timeout or a close ends a call as unknown", async (context) => {
   const open = ledger.createTransfers([payment]);
   ledger.close();
   assert.match((await open)[0].message, /closed/);
+});
+
+test("calls share one listener of their signal, which ends them all", async (context) => {
+  const ledger = openLedger(context, await startNode(context, { createTransfers: waitForever }));
+  const caller = new AbortController();
+  const calls = Array.from({ length: 100 }, () => ledger.transfer(payment, { signal: caller.signal }).catch(getReceipt));
+  const listenerCount = getEventListeners(caller.signal, "abort").length;
+  caller.abort();
+  for (const { status, message } of await Promise.all(calls))
+    assert.deepEqual([status, message], [Status.UNKNOWN, "the caller has aborted the call"]);
+  assert.equal(listenerCount, 1);
 });
 
 test("a refused token or connection fails at once, as refused", async (context) => {
