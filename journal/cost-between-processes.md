@@ -66,6 +66,9 @@ was sealed and sent at once, as it should be. But the shard's turn then sealed t
 
 The longer waits add up to 6 ms to a final receipt, and up to 8 ms to an accepted one on a busy node. The final p99 of the three pairs was 819, 713 and 607 ms without them, and 669, 631 and 603 with them.
 
+Before the 5 ms and the limit on threads, an eighth of the peak used 5.9, 6.0 and 6.3 cores, against 7.5, 6.0 and 6.0 before all of this work and that of other parts. With
+them it used 6.3, 6.3 and 5.3, the last on a quiet host. A first series of 500,000 a second on 24 nodes of one machine saturated that machine and its generators, and showed nothing.
+
 ## Work that grew with the backlog
 
 In [a run on separate machines](national-peak.md) the nodes collapsed, and spent 14% of their time in ticks. Each tick of a router read every open submission and
