@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -134,7 +135,11 @@ func (r *run) inspect(ctx context.Context) (err error) {
 	return r.head.CheckContinuation(ctx, location.Cluster{
 		ChainID: r.chain.GetChainId(), Height: block.Height(r.chain.GetHeight()), Generation: block.Generation(r.chain.GetGeneration()),
 		ReadChainHash: func(height block.Height) (string, error) {
-			return callMethod(ctx, r.Cluster, services.fetchChainHash, height)
+			hash, err := callMethod(ctx, r.Cluster, services.fetchChainHash, height)
+			if connect.CodeOf(err) == connect.CodeDataLoss {
+				err = cmp.Or(r.checkLostRanges(), err)
+			}
+			return hash, err
 		},
 	})
 }
@@ -199,10 +204,18 @@ func (o *Options) waitForHeight(ctx context.Context, task string, target block.H
 	}
 }
 
-func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings location.Settings) error {
+// checkLostRanges returns an error if the cluster has lost blocks that the location lacks.
+func (r *run) checkLostRanges() error {
 	if lost := r.listLostRanges(); len(lost) > 0 && lost[len(lost)-1].Last > r.head.Height {
 		return fmt.Errorf("%s ends at height %d, and in the cluster %v. A backup above them needs a snapshot: copy the objects of %s with any tool",
 			r.Objects, r.head.Height, lost[len(lost)-1], r.settings.GetHistory().GetLocation())
+	}
+	return nil
+}
+
+func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings location.Settings) error {
+	if err := r.checkLostRanges(); err != nil {
+		return err
 	}
 	if err := r.openWriter(ctx); err != nil {
 		return err

@@ -30,6 +30,7 @@ type fakeCluster struct {
 	*locationtest.Chain
 	archived                   *pollardv1.SetArchiveRequest
 	history                    *pollardv1.HistorySettings
+	lostRanges                 []*pollardv1.LostRange
 	findErr                    error
 	historyErr                 error
 	generation, clusterVersion uint32
@@ -57,6 +58,11 @@ func (c *fakeCluster) GetChain(_ context.Context, request *pollardv1.GetChainReq
 	if request.Height != nil {
 		height = block.Height(request.GetHeight())
 	}
+	for _, lost := range c.lostRanges {
+		if lost.GetFirstHeight() <= uint64(height) && uint64(height) <= lost.GetLastHeight() {
+			return nil, connect.NewError(connect.CodeDataLoss, "the block is lost")
+		}
+	}
 	genesis, err := proto.Marshal(c.Genesis)
 	return &pollardv1.GetChainResponse{ChainId: c.ChainID.String(), Height: uint64(height), ChainHash: c.GetChainHash(height).String(), Genesis: genesis, Generation: c.generation}, err
 }
@@ -73,7 +79,9 @@ func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollard
 }
 
 func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
-	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion}, nil
+	return &pollardv1.GetBackupSettingsResponse{
+		ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion, LostRanges: c.lostRanges,
+	}, nil
 }
 
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
@@ -155,6 +163,16 @@ func TestInterruptedBackupIsValidAndResumes(t *testing.T) {
 			int(result.NewBlockCount) != blockCount-count || cluster.requirePrefix(t, objects) != blockCount {
 			t.Fatalf("%d writes kept %d blocks, and the next run copied %d", writeLimit, count, result.NewBlockCount)
 		}
+	}
+}
+
+func TestBackupThatEndsInOrBelowALostRangeNamesTheRemedy(t *testing.T) {
+	for _, firstLostHeight := range []uint64{1, 6} {
+		cluster, objects := newFakeCluster(t, 1, 4), objectstoretest.New("memory")
+		requireNoError(t, cluster.writeBackup(t, objects))
+		cluster.Extend(6)
+		cluster.lostRanges = []*pollardv1.LostRange{{FirstHeight: firstLostHeight, LastHeight: 8}}
+		requireErrorText(t, cluster.writeBackup(t, objects), "ends at height 4")
 	}
 }
 

@@ -41,7 +41,7 @@ func Repair(ctx context.Context, options Options) (_ *RepairResult, err error) {
 	if r.head.IsEmpty() {
 		return result, nil
 	}
-	repair, err := r.head.StartRepair(ctx, source, func(height block.Height) { r.Progress("Checked", height, r.head.Height) })
+	repair, err := r.head.StartRepair(ctx, source, func(height block.Height) { r.Progress("Checked", height, max(height, r.head.Height)) })
 	if err != nil {
 		return nil, err
 	}
