@@ -130,3 +130,26 @@ func TestWaivedArchiveIsUnavailableUntilItIsTheLocation(t *testing.T) {
 	c.RunCommand(t, "archive", "--to", location, "--older-than=0s").RequireSuccess(t)
 	requireArchivedHistory(t, c)
 }
+
+func TestHistoryExpiresAboveALostArchive(t *testing.T) {
+	t.Parallel()
+	c, archive := startWithArchive(t, previousRelease)
+	harness.RequireNoError(t, os.RemoveAll(archive))
+	c.RunCommand(t, "cluster", "finish-upgrade", "--waive-archive").RequireSuccess(t)
+	output := c.RunCommand(t, "cluster", "set-history", "--location", t.TempDir(), "--local-retention=1s", "--discard-lost-history").RequireSuccess(t)
+	if !strings.Contains(output, "are lost") {
+		t.Errorf("set-history prints %q, expected the lost heights", output)
+	}
+	ledger, payment := c.NewClient(t), client.Transfer{From: 5, To: 6, Amount: 1}
+	height := harness.RequireFinal(t, ledger, payment).Height
+	harness.WaitUntil(t, func() error {
+		harness.RequireFinal(t, ledger, payment)
+		status, err := ledger.GetStatus(t.Context())
+		if err == nil && (status.GetHistory().GetColdHeight() < height || len(status.GetProblems()) > 0) {
+			return fmt.Errorf("the history is {%v} with the problems %q, expected a cold height of at least %d", status.GetHistory(), status.GetProblems(), height)
+		}
+		return err
+	})
+	c.RunCommand(t, append(slices.Clone(archivedPayment), "--timeout=2s")...).RequireFailure(t, "unavailable")
+	harness.RequireBalances(t, ledger, map[uint64]uint64{3: harness.InitialBalance - 5})
+}

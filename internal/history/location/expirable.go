@@ -24,8 +24,9 @@ type RequiredObject struct {
 type ShardObjectLister func(ctx context.Context, reader *Reader, snapshot *wire.ShardSnapshot, first, last block.Height) ([]RequiredObject, error)
 
 // CheckExpirable returns an error unless the location now returns, with the hashes in their names, the verified snapshot
-// of history and the chunks, index tables and states from its cold height up to last. Their read-back may be days old.
-func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, last block.Height, listObjects ShardObjectLister) error {
+// of history and the chunks, index tables and states from its cold height up to last. Their read-back may be days old. It passes lost
+// chunks up to archivedHeight, which is above the cold height after an archive from before cluster version 5.
+func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, archivedHeight, last block.Height, listObjects ShardObjectLister) error {
 	head, err := openVerified(ctx, objects, history)
 	if err != nil {
 		return err
@@ -41,13 +42,14 @@ func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wir
 	}
 	required := append(slices.Concat(listed...), RequiredObject{Name: snapshot.GetName()}, RequiredObject{Name: snapshot.GetChainState()})
 	for chunk, err := range head.ListChunks(ctx, first, last) {
-		if err == nil && chunk.IsLost {
-			err = head.findLostRange(chunk)
-		}
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case !chunk.IsLost:
+			required = append(required, RequiredObject{Name: chunk.Name})
+		case chunk.Last > archivedHeight:
+			return head.findLostRange(chunk)
 		}
-		required = append(required, RequiredObject{Name: chunk.Name})
 	}
 	// In batches, the first failure ends the check.
 	for batch := range slices.Chunk(required, maxCheckedObjects) {

@@ -116,7 +116,7 @@ func (h *Head) checkChainHash(ctx context.Context, height block.Height, expected
 // snapshot has covered the manifest's objects. Both are nil if the snapshot is below the cold height.
 func (h *Head) FindVerifiedBase(ctx context.Context, history *wire.HistoryConfig, minHeight block.Height) (*Head, *wire.HistorySnapshot, error) {
 	name := h.Snapshot
-	if h.PendingSnapshot == history.GetSnapshot().GetName() {
+	if h.PendingSnapshot != "" && h.PendingSnapshot == history.GetSnapshot().GetName() {
 		name = h.PendingSnapshot
 	}
 	if name == "" || h.Height < minHeight {

@@ -62,8 +62,9 @@ func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryCo
 		if e.isBusy = err == nil; !e.isBusy {
 			return
 		}
+		archivedHeight := block.Height(e.Chain.View().Config.GetArchivedHeight())
 		e.runBlocking(func() error {
-			return location.CheckExpirable(e.ctx, objects, history, height, e.Shards.ListSnapshotObjects)
+			return location.CheckExpirable(e.ctx, objects, history, archivedHeight, height, e.Shards.ListSnapshotObjects)
 		}, func(err error) {
 			e.recordResult("expiry", &e.err, err)
 			e.lastTime = e.Loop.Now() // A check that outlasts the interval must not keep the link busy.
