@@ -278,6 +278,28 @@ func TestSurvivorThatLacksTheTipKeepsItsBlocks(t *testing.T) {
 	})
 }
 
+func TestSurvivorThatIsCutFromTheOrderersKeepsItsBlocks(t *testing.T) {
+	t.Parallel()
+	runLostBlocksScenario(t, func(s *simulation) {
+		undo, replicas := s.stallUpload(), s.listReplicas(0)
+		index := slices.IndexFunc(replicas, func(m *machine) bool { return m.name != m.node.Ordering().View().Shards[0].Leader })
+		survivor, lost := replicas[index], slices.Delete(slices.Clone(replicas), index, index+1)
+		heal := s.blockLinks([]*machine{survivor}, s.orderers, 1, 1)
+		s.requireFinality(lost[0], []block.ShardID{0})
+		finalNumber := uint64(lost[0].node.Ordering().View().Shards[0].Number)
+		s.runFor(time.Second)
+		restart := s.crash(lost...)
+		undo()
+		s.AfterFunc(10*time.Second, heal)
+		s.continueWithoutBlocks(&lost, restart)
+		for _, loss := range s.config.GetBlockLosses() {
+			if loss.GetShard() == 0 && loss.GetFirstNumber() <= finalNumber {
+				s.failf("the loss is %v, but %s had the body of block %d", loss, survivor.name, finalNumber)
+			}
+		}
+	})
+}
+
 // dropBodyRequests keeps every replica from fetching the bodies that it has missed.
 func (s *simulation) dropBodyRequests() (undo func()) {
 	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {

@@ -58,13 +58,12 @@ func (r *Replica) reportSavedBodies(report *wire.ReplicaReport) {
 		return
 	}
 	next := r.storage.tip.Header.Number + 1
-	if report.LastSavedNumber = new(uint64(next - 1)); r.storage.countMissingBlocks() == 0 {
-		return
-	}
+	// A replica whose view is stale does not know that its saved bodies are ordered.
+	report.LastSavedNumber = new(uint64(next - 1))
 	for _, saved := range r.storage.store.ListSavedBodies() {
 		*report.LastSavedNumber = max(report.GetLastSavedNumber(), uint64(saved.Number))
 	}
-	if r.committer.bodies.isOverdue(r.env, next) {
+	if r.storage.countMissingBlocks() > 0 && r.committer.bodies.isOverdue(r.env, next) {
 		report.MissingNumber = uint64(next)
 	}
 }
