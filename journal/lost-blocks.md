@@ -21,7 +21,7 @@ The chain's record is derived from the location, so any node can repeat any step
 | Survives | Rule |
 | --- | --- |
 | A credit of a split or a capture | Its other credits are unknown, so the key answers `partly_lost` and never pays again. A capture ends its whole hold. If the hold is lost, its key is partly lost too |
-| A refund | It counts against its payment, also if that is lost and sent again. If a diversion of the payment is open, a lost release may have paid for the refund, and a return would repay it twice, so the command refuses |
+| A refund | It counts against its payment, also if that is lost and sent again. If a diversion of the payment is open, a lost release may have paid for the refund, and a return would repay it twice, so only a release remains |
 | A payout or a return of an escrow | It is taken from the escrow, so the deadline returns only what a split has left. Without the escrow's funding the command refuses |
 | The funding of an escrow | Its return releases no limit, since the counters may lack the amount |
 | The return of a diversion | It is taken from the one matching diversion. Otherwise the command refuses |

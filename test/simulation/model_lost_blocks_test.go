@@ -150,6 +150,9 @@ func (m *model) applyRecovered(entry *block.Entry, recovered *block.Operation, o
 			m.partlyLostKeys[details.Target] = true
 		}
 		if refunded := (payment{details.Target, recovered.From}); recovered.Kind == block.KindRefund {
+			if open, exists := m.diverted[refunded]; exists {
+				m.diverted[refunded] = modelDiversion{amount: open.amount}
+			}
 			deducted := min(amount, m.refundable[refunded])
 			if m.orphanedRefunds[refunded] += amount - deducted; deducted > 0 {
 				m.refundable[refunded] -= deducted

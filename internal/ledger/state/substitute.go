@@ -177,6 +177,9 @@ func (s *State) executeRecovered(operation *block.Operation) error {
 	if err != nil {
 		return err
 	}
+	if operation.Kind == block.KindRefund {
+		s.forbidReturn(operation.GetRefundedPayment())
+	}
 	details, isCounted := operation.Details, false
 	switch {
 	case details.Stage == block.StagePayout:
@@ -185,9 +188,6 @@ func (s *State) executeRecovered(operation *block.Operation) error {
 		err = s.reduceEscrow(details.Target, operation.Amount)
 	case operation.Kind == block.KindReturnOverflow:
 		err = s.reduceDiversion(operation)
-	case operation.Kind == block.KindRefund && s.hasDiversion(operation.GetRefundedPayment()):
-		err = fmt.Errorf("%w: refund %s has repaid payment %s to account %d, whose diversion is open without the lost blocks and could repay it again",
-			ErrUndecidable, operation.ID, details.Target.ID, operation.To)
 	case operation.Kind == block.KindCapture && s.findHoldSlot(details.Target) != 0:
 		s.removeHold(s.findHoldSlot(details.Target), index)
 	default:
@@ -235,14 +235,18 @@ func (s *State) reduceEscrow(key block.Key, amount uint64) error {
 	return fmt.Errorf("%w: the escrow of transfer %s from %d has paid another shard, but only lost blocks had its funding", ErrUndecidable, key.ID, key.From)
 }
 
-// hasDiversion reports whether a part of payment is in the overflow account.
-func (s *State) hasDiversion(payment block.Payment) bool {
+// forbidReturn leaves only a release for the diversion of payment, if it has one. A lost release may have paid for a recovered
+// refund, and a return would then repay the payer again.
+func (s *State) forbidReturn(payment block.Payment) {
 	s.indexHolds()
 	key := block.Key{From: block.NewOverflowAccountID(s.shard, payment.Payee.Asset(s.shardCount), s.shardCount), ID: payment.Key.ID}
-	return slices.ContainsFunc(s.diversionSlots[key], func(slot uint64) bool {
-		open := s.decodeHold(s.holds.getRecordAt(int(slot - 1)))
-		return open.to == payment.Payee && open.payer == payment.Key.From
-	})
+	for _, slot := range s.diversionSlots[key] {
+		record := s.getHoldRecord(slot)
+		if open := s.decodeHold(record); open.to == payment.Payee && open.payer == payment.Key.From {
+			open.isReturnable = false
+			s.storeHold(record, open)
+		}
+	}
 }
 
 // reduceDiversion takes the amount of a return from its diversion, and records that one's payee.

@@ -95,8 +95,8 @@ func TestSubstitutesKeepTheCreditsAndTheNextBlockIsProvable(t *testing.T) {
 }
 
 // A lost release may have paid for the refund, and a return of the diversion would then repay the payer again.
-func TestRecoveredRefundOfADivertedPaymentIsUndecidable(t *testing.T) {
-	for payee, expected := range map[block.AccountID]error{65: state.ErrUndecidable, 129: nil} {
+func TestRecoveredRefundForbidsTheReturnOfItsPaymentsDiversion(t *testing.T) {
+	for payee, expected := range map[block.AccountID]block.Result{65: block.ResultExceedsPayment, 129: block.ResultOK} {
 		builder, payment := openCappedBlock(t), block.Key{From: 2, ID: block.OperationID{1}}
 		builder.ConsumeSegment(block.InboxSegment{Height: 1, Credits: []block.Credit{
 			{ID: payment.ID, From: payment.From, To: 65, Amount: 30, Kind: block.KindSplit}, {ID: payment.ID, From: payment.From, To: 129, Amount: 10, Kind: block.KindSplit},
@@ -108,8 +108,12 @@ func TestRecoveredRefundOfADivertedPaymentIsUndecidable(t *testing.T) {
 			Header: &header, Loss: block.Loss{FirstNumber: header.Number, FirstHeight: 3}, Assets: builder.State().ListAssets(),
 			Operations: block.AppendRecovered(nil, new(refund.NewCredit(payment.From, 10))),
 		})
-		if !errors.Is(err, expected) {
-			t.Errorf("the substitute of a refund by account %d returns %v, expected %v", payee, err, expected)
+		requireNoError(t, err)
+		builder.OpenBlock(2)
+		details := &block.Details{Target: block.Key{From: overflowID, ID: payment.ID}}
+		returned := builder.Execute(&block.Operation{ID: block.OperationID{3}, Kind: block.KindReturnOverflow, From: overflowID, To: payment.From, Amount: 20, Details: details})
+		if returned.Result != expected {
+			t.Errorf("after a refund by account %d the return has the result %s, expected %s", payee, returned.Result, expected)
 		}
 	}
 }
