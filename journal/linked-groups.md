@@ -68,4 +68,4 @@ to a replica's commit, before and after, on one core of a busy machine.
 | With a code | 6,526 to 6,970 | 6,848 to 7,286 | 6,504 to 6,798 |
 
 Earlier runs of the linked pairs ranged from -1% to +5%. A transfer with a code was 15% slower at first, because each encoding visits every row of the table of tagged fields. It now skips the seven rows of escrows,
-and **is still 5 to 7% slower**; the fields are 56 bytes larger, and are copied by value. The throughput of groups across shards was not measured.
+and **is still 5 to 7% slower**; the fields are 56 bytes larger, and are copied by value. The throughput of groups across shards was not measured; [the outside check](outside-check-of-groups-and-holds.md#times) has their latency.
