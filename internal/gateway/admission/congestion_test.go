@@ -93,3 +93,27 @@ func TestLateRequestsShedNothingWhileCoresAreIdle(t *testing.T) {
 		t.Errorf("the load gives %+v, expected no refusal", result)
 	}
 }
+
+func TestOnlyALastingBacklogInTheSocketShedsReadsBelowTheirGuaranteedRate(t *testing.T) {
+	p, now := NewPolicy(testMemoryBytes, 8, Meter{getNoWait, getNoWait}), testStart
+	for _, step := range []struct {
+		duration, queueDelay       time.Duration
+		minShedCount, maxShedCount int
+	}{
+		{5 * time.Second, 200 * time.Millisecond, 0, 0},
+		{900 * time.Millisecond, time.Second, 0, 0},
+		{1100 * time.Millisecond, time.Second, 750, 850},
+		{time.Second, 0, 0, 0},
+		{time.Second, 300 * time.Millisecond, 750, 850},
+	} {
+		shedCount := 0
+		for range step.duration / time.Millisecond {
+			if now = now.Add(time.Millisecond); p.ShouldShed(now, Token{}, ClassLookup, step.queueDelay) {
+				shedCount++
+			}
+		}
+		if shedCount < step.minShedCount || shedCount > step.maxShedCount {
+			t.Errorf("%d reads are shed in the step %+v", shedCount, step)
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	graceTime = 2 * time.Second
 	// From severeCoreWait on, the several steps of a heartbeat approach its timeout. A busy host alone causes shorter waits.
 	severeCoreWait = 20 * time.Millisecond
+	// A wait in the socket above shedLimits.backlogDelay is a backlog once it has lasted for backlogTime, or within graceTime of another.
+	backlogTime = time.Second
 	// guaranteedOperationRate is per core and second. That many single payments take about a quarter of the core.
 	guaranteedOperationRate = 12_000
 )
@@ -35,8 +37,10 @@ type shedLimits struct {
 	targets delays
 	// minRate replaces guaranteedRate once the wait for a core has been above severeCoreWait for graceTime.
 	guaranteedRate, minRate float64
-	// probeRate replaces both for recoveryTime after a full window, which proves that the cluster cannot serve them.
+	// probeRate replaces both for recoveryTime after a full window or a backlog, which prove that the cluster cannot serve them.
 	probeRate float64
+	// backlogDelay is 0 if no wait in the socket is a backlog.
+	backlogDelay time.Duration
 	// burst is admitted beyond that at the start of an overload. It covers the resends of a failover.
 	burst float64
 }
@@ -44,8 +48,8 @@ type shedLimits struct {
 // Reads have the lower targets, so they are shed first, and operations only if that is not enough. If even the refusals saturate a
 // node, flow control holds back calls while payments continue.
 var (
-	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 25, 256}
-	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 500, 8192}
+	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 25, 250 * time.Millisecond, 256}
+	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 500, 0, 8192}
 )
 
 // loadShedder bounds a node's queues by their delay. During an overload it refuses new work whenever a delay is above its
@@ -56,8 +60,8 @@ var (
 type loadShedder struct {
 	limits    shedLimits
 	coreCount float64
-	// excess covers both delays, and coreExcess only a wait above severeCoreWait.
-	excess, coreExcess excessPeriod
+	// excess covers both delays, coreExcess only a wait above severeCoreWait, and queueExcess only one above backlogDelay.
+	excess, coreExcess, queueExcess excessPeriod
 	// overloadEnd lies ahead during an overload.
 	overloadEnd time.Time
 	// probeEnd lies ahead while probeRate applies.
@@ -103,7 +107,12 @@ func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
 	if current.core > severeCoreWait {
 		s.coreExcess.extend(now, current.core)
 	}
-	if current.isWindowFull {
+	hasBacklog := false
+	if s.limits.backlogDelay > 0 && current.queue > s.limits.backlogDelay {
+		s.queueExcess.extend(now, current.queue)
+		hasBacklog = now.Sub(s.queueExcess.start) >= backlogTime || now.Sub(s.probeEnd) < graceTime
+	}
+	if current.isWindowFull || hasBacklog {
 		// The congestion has already lasted, so it gets no further burst.
 		s.overloadEnd, s.probeEnd = now.Add(recoveryTime), now.Add(recoveryTime)
 		s.guaranteed.deficit = max(s.guaranteed.deficit, s.limits.burst*s.coreCount)
