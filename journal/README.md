@@ -107,6 +107,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The path of a small call](call-pipeline.md)
 - [Nodes that are short of CPU](overload.md)
 - [Callers that resend under overload](resends-under-overload.md)
+- [A congestion collapse](congestion-collapse.md)
 - [One RPC stack on the API port](one-rpc-stack.md)
 - [Single-transfer calls](single-transfer-calls.md)
 - [Single payments share wakeups and messages](forward-batches.md)

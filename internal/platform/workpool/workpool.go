@@ -118,7 +118,7 @@ func (c *class) takeJob() *Job {
 }
 
 // runJobs runs job, and then each job that gets its slot. A goroutine for each would hold the slot while it waits for a core,
-// which on a busy node takes a hundred times longer than a cached read.
+// which on a busy node can take longer than a cached read.
 func (p *Pool) runJobs(current *class, job *Job) {
 	for job != nil {
 		job.Work()
