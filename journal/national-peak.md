@@ -65,3 +65,51 @@ them 100 µs, against 42 on one machine.
 
 On one machine we then reproduced the collapse and removed its causes, made a balance read independent of the inbox's size, and kept proof jobs in their region. **Do those hold for the whole ten minutes, and do two regions now carry the load?** Each region gets 13 provers
 instead of 9, since 72 workers cannot take half of the proofs at 0.4 s each without a queue. That is 620 cores, as the target estimates.
+
+## The whole target, on c8c6f4c2
+
+The load stepped from 100,000 to 1,000,000 a second at once, and stayed for 600 s. **All 600 million payments became final, no answer was wrong, and the closing balances of 49 million accounts matched.** The hosts withheld 3 to 7% of the nodes' time. A proof took 380 ms at the
+median and 485 at p99. This is one run.
+
+| Figure | Single calls | Calls of 39 | Goal |
+| --- | --- | --- | --- |
+| Final p50; p99 of the whole run, faults included | 727; 1,147 ms | 945; 2,024 ms | p99 900, with proofs of 0.2 s |
+| The typical second's p99 in quiet minutes | About 970 ms | About 1,100 ms | |
+| Balance read p50; p99 | 88; 395 ms | 116; 505 ms | p99 100 |
+| Receipt read p50; p99 | 29; 222 ms | 49; 335 ms | p99 100 |
+| Refusals, all repaired by a resend | 3,601 | 375,383 | 0 |
+| Worst second after the step | 2.4 s | 4.1 s | |
+| Worst second after a node was cut off | 1.1 s | 1.4 s | 1.2 s |
+| Worst second after the ordering leader was killed | 1.3 s | 1.7 s | 1.2 s |
+| Worst second while the ordering leader's region was cut off for 60 s | 2.7 s | 2.9 s | 2 s |
+| Worst second in the 90 s after its return | 3.1 s | 3.3 s | |
+
+A node used 2.9 cores, or 70 µs for a payment with its two reads, and about 6 GiB. Its disk grew by 15 MB a second. The provers were 36% busy, and each orderer used under a core. **Two regions carried the load**, with a typical second's p99 of 1.0 to 1.3 s after the first 20 s.
+
+| Phase of a block, ms | p50, first run | p50 | p99, first run | p99 |
+| --- | --- | --- | --- | --- |
+| The block is open | 235 | 237 | 313 | 268 |
+| Waiting for a prover, sending to it and checking its proof | 96 | 48 | 730 | 368 |
+| The proof | 413 | 382 | 634 | 535 |
+| Ordering | 131 | 85 | 637 | 207 |
+
+The second cluster had better hosts and more provers, so these columns do not isolate the gain of the code.
+
+### The misses and their causes
+
+- **Final p99.** With a block of 250 ms, a proof's p99 of 485 ms and about 160 ms of round trips, the floor on these cores is about 900 ms. Quiet seconds are 70 ms above that. We did not run proofs of 0.2 s here, since a cheaper proof is not ours to choose.
+- **Reads.** A balance read needs a round to the ordering majority, which takes 38 to 69 ms by region. The median is 20 to 50 ms above that, and the tail comes from nodes whose hosts stalled and from shed reads that were resent.
+- **Refusals.** 300,000 came in the first 10 s, all through the most distant region. The probable cause is the new limit on the latency of admitted requests, which was too tight for that distance. It is wider now, and that is not measured at this scale.
+- **The step** costs 10 s of high latency in every run. We have not separated cold connections, heap growth and the generators' own start.
+- **The region's return** is worse than its loss. Shards went back to nodes that were probably still catching up on their other shards ([regions](regions.md)).
+
+### A replaced node, and a loss of power
+
+Two shorter runs followed at the same rate. Neither had a wrong answer or a difference in a closing balance.
+
+| Fault | Result | Goal |
+| --- | --- | --- |
+| A node restarts with an empty disk, having had 8.5 GB | **3 of its 8 replicas stored new blocks after 73 s.** A state of 250 MB took 44 s from another region, and histories began to load before the last states. Nothing was refused | All within 60 s |
+| All nodes of one region, a node of another and two orderers lose power within 3 s. The nodes restart at once, and the orderers only after the run | The nodes answered `/readyz` after 1.1 to 2.1 s. Those that we examined led again after 19 to 21 s. A shard that had lost two replicas stopped meanwhile, and with it nearly every call of 40, for about 10 s. Latency was normal after 35 s. 0.2% of the batched payments timed out after 30 s and were resent | Nothing final is lost |
+
+The two borrowings used 355 core-hours.
