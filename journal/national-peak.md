@@ -79,12 +79,12 @@ median and 485 at p99. This is one run.
 | Receipt read p50; p99 | 29; 222 ms | 49; 335 ms | p99 100 |
 | Refusals, all repaired by a resend | 3,601 | 375,383 | 0 |
 | Worst second after the step | 2.4 s | 4.1 s | |
-| Worst second after a node was cut off | 1.1 s | 1.4 s | 1.2 s |
+| Worst second after a node was cut off | 1.1 s | 1.3 s | 1.2 s |
 | Worst second after the ordering leader was killed | 1.3 s | 1.7 s | 1.2 s |
 | Worst second while the ordering leader's region was cut off for 60 s | 2.7 s | 2.9 s | 2 s |
 | Worst second in the 90 s after its return | 3.1 s | 3.3 s | |
 
-A node used 2.9 cores, or 70 µs for a payment with its two reads, and about 6 GiB. Its disk grew by 15 MB a second. The provers were 36% busy, and each orderer used under a core. **Two regions carried the load**, with a typical second's p99 of 1.0 to 1.3 s after the first 20 s.
+In 40 s without a fault, which also gave the withheld time and the phases below, a node used 2.9 cores, or 70 µs for a payment with its two reads, and about 6 GiB. Its disk grew by 15 MB a second. The provers were 36% busy, and each orderer used under a core. **Two regions carried the load**, with a typical second's p99 of 1.0 to 1.3 s after the first 20 s.
 
 | Phase of a block, ms | p50, first run | p50 | p99, first run | p99 |
 | --- | --- | --- | --- | --- |
