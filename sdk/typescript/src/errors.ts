@@ -82,8 +82,10 @@ export function isPermanent(error: ConnectError): boolean {
 /** Reports whether the call failed before it had a connection, so that no node has received it. */
 export function isConnectFailure(error: unknown): boolean {
   if (!(error instanceof Error)) return false;
-  const { code } = error as { code?: unknown };
-  return /^(ECONNREFUSED|ENOTFOUND)$|CERT|LEAF_SIGNATURE/.test(String(code)) || isConnectFailure(error.cause);
+  const { code, syscall } = error as NodeJS.ErrnoException;
+  // An established connection also fails with ECONNREFUSED, in a read or a write, once a firewall rejects its packets.
+  if (code === "ECONNREFUSED") return syscall === "connect" || error instanceof AggregateError;
+  return /^ENOTFOUND$|CERT|LEAF_SIGNATURE/.test(String(code)) || isConnectFailure(error.cause);
 }
 
 /** Converts the error of a read of history. */

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { getEventListeners, once } from "node:events";
-import { type AddressInfo, createServer } from "node:net";
+import { type AddressInfo, createServer, Socket } from "node:net";
 import { test } from "node:test";
 import { Code, ConnectError, createCapture, createId, FeeAccounts, Kind, Ledger, type ReceiptError, Status } from "../src/index.js";
 import { type Handlers, openLedger, startNode, waitForever } from "./fake-node.js";
@@ -137,6 +137,19 @@ test("a refused token or connection fails at once, as refused", async (context) 
   const { port } = server.address() as AddressInfo;
   await once(server.close(), "close");
   await assert.rejects(openLedger(context, `http://127.0.0.1:${port}`).transfer(payment), /REFUSED: unavailable: .*ECONNREFUSED/);
+});
+
+test("ECONNREFUSED on an established connection leaves a received transfer in doubt", async (context) => {
+  const connectSpy = context.mock.method(Socket.prototype, "connect");
+  let receivedCount = 0;
+  const createTransfers = () => {
+    if (++receivedCount > 1) return { receipts: [{ status: Status.REFUSED, reason: "conflict" }] };
+    const socket = connectSpy.mock.calls[0].this as Socket;
+    socket.destroy(Object.assign(new Error("read ECONNREFUSED"), { code: "ECONNREFUSED", syscall: "read" }));
+    return waitForever();
+  };
+  const [{ status }] = await openLedger(context, await startNode(context, { createTransfers })).createTransfers([payment]);
+  assert.deepEqual([receivedCount, status], [2, Status.UNKNOWN]);
 });
 
 test("the generated client retries reads, and sends a submission once", async (context) => {
