@@ -48,12 +48,15 @@ func readLossReport(t *testing.T, directory string) (report lossReport) {
 	return report
 }
 
-// waitForLossEvent reads the feed from fromHeight up to the first KIND_LOST_BLOCKS.
+// waitForLossEvent reads the feed from fromHeight up to the first KIND_LOST_BLOCKS, which must start its response.
 func waitForLossEvent(t *testing.T, ledger *client.Client, fromHeight uint64) (loss *pollardv1.LossEvent) {
 	errFound := errors.New("the event is found")
 	err := ledger.WatchTransfers(t.Context(), &pollardv1.WatchTransfersRequest{FromHeight: &fromHeight}, func(response *pollardv1.WatchTransfersResponse) error {
-		for _, event := range response.GetEvents() {
+		for index, event := range response.GetEvents() {
 			if loss = event.GetLoss(); event.GetTransfer().GetKind() == client.KindLostBlocks {
+				if index > 0 {
+					t.Errorf("the loss follows %d events in its response, which a consumer that stops at the loss would miss", index)
+				}
 				return errFound
 			}
 		}

@@ -165,7 +165,8 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 			return err
 		}
 	}
-	if f.unsent.weight+list.weight > block.MaxWeight {
+	// A consumer that stops at a loss continues from its first height, and so must have got all earlier events.
+	if f.unsent.weight+list.weight > block.MaxWeight || len(f.unsent.events) > 0 && list.startsWithLoss() {
 		if err := f.flush(); err != nil {
 			return err
 		}

@@ -29,3 +29,5 @@ func (l *eventList) prependLossEvent(entry *block.Entry, body *block.Body) {
 		Loss:     &pollardv1.LossEvent{Shard: uint32(body.Shard), FirstHeight: uint64(firstHeight)},
 	}}, l.events...)
 }
+
+func (l *eventList) startsWithLoss() bool { return len(l.events) > 0 && l.events[0].GetLoss() != nil }
