@@ -40,9 +40,9 @@ const (
 	ratePerIntervalMillisecond = 150_000
 	// By default each node gets one HTTP/2 connection for each callRatePerConnection, so that several calls share a write.
 	callRatePerConnection = 25_000
-	// An HTTP/1.1 connection carries one call at a time, so its default is only an upper limit.
 	// maxWholeCallSize keeps a request within the initial window of an HTTP/2 stream.
-	maxWholeCallSize        = 100
+	maxWholeCallSize = 100
+	// An HTTP/1.1 connection carries one call at a time, so its default is only an upper limit.
 	defaultHTTP1Connections = 10_000
 	maxConnections          = 60_000
 	// maxTimelineIntervals limits the length of the timeline.
