@@ -13,7 +13,7 @@ The profile showed only symptoms: the collector, and scans of the open calls. Th
 | Refusals of operations that the gateways passed on | 2.3 million |
 | Reads that were refused | 15.6 million |
 
-The whole cluster finalized 20 million payments. A new payment with a new time-ordered ID never waits at its leader. So nearly all of the leaders' work was for late or resent operations, each of which needs a duplicate check on the disk. A router hides a temporary refusal of a
+The generators whose results we have saw 20 million final payments. A new payment with a new time-ordered ID never waits at its leader. So nearly all of the leaders' work was for late or resent operations, each of which needs a duplicate check on the disk. A router hides a temporary refusal of a
 resent operation, and sends it again.
 
 ## The loops
@@ -61,6 +61,8 @@ the hosts, but no counter could tell. `pollard_api_congestions_total` now does. 
 The pool's change alone, beside 16 busy goroutines on 4 cores, raised reads of 10 µs from 40,000 to 69,000 a second, and on idle cores from 121,000 to 167,000. The other changes were not measured alone.
 
 `scripts/benchmark overload-batches` on 32 cores, with the first variant and 8 million accounts, did not separate the builds. On a quiet host the provers were the limit too: 98,000 a second before, and 107,000 and 119,000 after. On a host that withheld much of the time, both collapsed: 0 and 12,000 before, and 15,000 after.
+
+In the next run of the whole target, with the first variant, 600 million payments were final through the loss of a region, and no leader refused any. The nodes also needed 30% less CPU for other reasons, so that run does not show which change prevented the collapse.
 
 ## What remains
 
