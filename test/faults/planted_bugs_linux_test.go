@@ -72,8 +72,8 @@ var plantedBugs = []plantedBug{
 	{
 		name: "IDForgottenAtFailover",
 		edits: []edit{
-			// Only transfers are forgotten, since a repeated hold stops the node before the checker sees it.
-			{"shard/leader/decision.go", "case input != nil && input.Recorded != nil:", "case input != nil && input.Recorded != nil && (input.Outcome.Epoch == e.env.Epoch || operation.Kind != block.KindTransfer):"},
+			// Only transfers without a link are forgotten, since a repeated hold or escrow stops the node before the checker sees it.
+			{"shard/leader/decision.go", "case input != nil && input.Recorded != nil:", "case input != nil && input.Recorded != nil && (input.Outcome.Epoch == e.env.Epoch || operation.Kind != block.KindTransfer || operation.GetDetails().Link.Count > 0 || operation.GetStage() != block.StageNone):"},
 			{"shard/leader/decision.go", "case input != nil && input.Outcome != receipt.Receipt{}:", "case input != nil && input.Recorded == nil && input.Outcome != receipt.Receipt{}:"},
 		},
 		scenario: "PauseLeaders", expected: "violations of rule identity",
