@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 )
 
 // A remote member that has funded an escrow has that record in model.escrows, and its outcome in model.records.
@@ -97,8 +98,13 @@ func (m *model) mayBeRefused(member *block.Operation) bool {
 	return !m.states[0][member.From].exists || m.needsAdmin(member) || m.accounts[member.To].closed ||
 		slices.ContainsFunc(member.Details.Legs, func(leg block.Leg) bool { return m.accounts[leg.To].closed }) ||
 		slices.ContainsFunc(m.attemptsByKey[member.Key()], func(other *attempt) bool {
-			return other.operation.Kind != block.KindCancel && !other.operation.IsSameRequest(member)
+			return other.operation.Kind != block.KindCancel && !other.operation.IsSameRequest(member) || slices.ContainsFunc(other.receipts, followsUnknownPayer)
 		})
+}
+
+// followsUnknownPayer reports whether answer is a refusal because of an earlier transfer of the call. checkRefusal checks that payer.
+func followsUnknownPayer(answer timedReceipt) bool {
+	return answer.Status == receipt.StatusRefused && answer.Refusal == receipt.RefusalLinked && answer.Account != 0
 }
 
 func hasRemoteMember(members []*block.Operation, shardCount int) bool {
