@@ -155,3 +155,26 @@ statement index took back part of what the tuning saved, and the provers set the
 
 **What is left**, in order: callers that resend without a limit [keep a node saturated](overload.md); a streamed transfer on 64 shards costs over twice its goal; a read's p99 has no margin; [holds and refunds](cost-of-a-transfer.md) cost almost
 twice their goal; and a busy host still doubles the final p99, through the proofs.
+
+## After the work on the national peak
+
+[The whole target](national-peak.md) has its own tables. These runs are of 9b520c0b against 34da23f, alternately on one idle machine of 32 cores, with 8 shards, real proofs and 12 to 15 s of load. No answer was wrong.
+
+| Load | Figure | 34da23f | Now |
+| --- | --- | --- | --- |
+| An eighth of the national peak, from a standing start | Final a second | 33,300; 37,700; 42,200 | All, with no refusal |
+| | Final p99, ms (goal 750) | 49,414; 8,172; 13,091 | 637; 632; 613 |
+| | Balance read p99, ms (goal 25) | Over 24,000 | 24; 24; 24 |
+| | Cores of nodes and orderers (goal 6) | 17.0; 16.5; 17.5 | 5.9; 5.9; 5.6 |
+| | The nodes' memory, GiB | 19.4; 20.9; 20.8 | 12.9; 13.3; 12.9 |
+| 250,000 in batches of 8,192 | Final p99, ms | 620; 612; 624 | 581; 563; 588 |
+| | Cores of nodes and orderers | 6.1; 5.8; 5.8 | 5.2; 5.1; 5.5 |
+| 60,000 single payments and 120,000 single reads | Final p99, ms (goal 650) | Not run again | 586; 598; 596 |
+| | Proof p99, ms | | 343; 355; 354 |
+| | Balance read p99, ms (goal 20) | | 20; 20; 21 |
+| | Cores of nodes and orderers | | 5.7; 5.8; 5.9 |
+
+So the work gained little on 8 shards, where single calls even took 0.3 cores more than before, on another host. Its gains are in what grows with the shards and the nodes.
+
+Three runs with a killed and a paused node then landed on a host that withheld 460 to 830 s of CPU time in each run of 98 s. In five of those six loads the nodes shed 35 to 60% of the reads, and the generators fell 0.5 to 1.6 s behind. No answer was wrong. They show nothing about the
+faults, and we did not keep their final latencies.
