@@ -86,6 +86,9 @@ read, the reader polled every open step, and every read that took 200 ms was rep
 In the next whole run, with the other fixes of that collapse, the routers' ticks took 1.9% of the nodes' time, against 3.8% in the first healthy run. The heap was half of that. Keys of 8 bytes
 instead of `time.Time` then took `BenchmarkQueue` from 4.8–5.6 to 3.4–4.0 µs.
 
+A simulation seed then had a call that ended 5 ms after its timeout. The heap was the first suspect, but the cause was older: the first tick of an idle routing loop could be 37 ms away, while a deadline
+allows for 25. It showed when the last step of a linked group started with 25 ms left. That tick now comes within one interval, and a call with so little time skips the wait for others.
+
 ## One machine
 
 450,000 offered a second for 12 s on 64 shards, 30% across them, with 40 million accounts and real proofs, in three alternating pairs. No answer was wrong.

@@ -19,7 +19,7 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 func (n *Node) routeOperations(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
 	now := n.loop.Now()
 	n.forwardMeter.StartRequest(now, len(operations))
-	interval := n.routingPacer.chooseInterval(now, len(operations), len(n.hosts), options.Wait)
+	interval := n.routingPacer.chooseInterval(now, len(operations), len(n.hosts), &options)
 	if interval > 0 {
 		deliver = n.routingPacer.trackCall(len(operations), deliver)
 	}

@@ -96,14 +96,21 @@ func (l *routingLoop) startTicking() {
 		return
 	}
 	l.isTicking = true
-	eventloop.Repeat(l, router.TickInterval, func() bool {
-		now, isActive := l.Now(), false
-		for _, current := range l.routers {
-			isActive = current.Tick(now) || isActive
+	// A request's timeout allows for one interval, and the first delay of eventloop.Repeat may be longer.
+	l.AfterFunc(eventloop.ComputeTickDelay(l.Now(), router.TickInterval)%router.TickInterval, func() {
+		if l.tickRouters() {
+			eventloop.Repeat(l, router.TickInterval, l.tickRouters)
 		}
-		l.isTicking = isActive
-		return isActive
 	})
+}
+
+func (l *routingLoop) tickRouters() bool {
+	now, isActive := l.Now(), false
+	for _, current := range l.routers {
+		isActive = current.Tick(now) || isActive
+	}
+	l.isTicking = isActive
+	return isActive
 }
 
 // queueSubmission is safe for concurrent use. A call of routeQueuedSubmissions must follow.

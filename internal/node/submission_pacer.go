@@ -8,6 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/pacer"
+	"github.com/pollard-pay/pollard/internal/shard/router"
 )
 
 // These bound the wait of a small call for others, with which it shares wakeups, messages and system calls. See
@@ -24,6 +25,8 @@ const (
 	operationRatePerMillisecond = 20_000
 	// rateWindow is the period over which that rate is measured.
 	rateWindow = 250 * time.Millisecond
+	// minPacedTimeout covers the wait and the tick that may end the call.
+	minPacedTimeout = maxFinalRoutingInterval + router.TickInterval
 	// A call with unpacedOperationsPerShard for each shard, and at least minUnpacedOperations, fills its own messages.
 	unpacedOperationsPerShard = 16
 	minUnpacedOperations      = 64
@@ -47,14 +50,14 @@ type submissionPacer struct {
 }
 
 // chooseInterval records a call, and returns the longest time for which it may wait for others, or 0.
-func (p *submissionPacer) chooseInterval(now time.Time, operationCount, shardCount int, wait receipt.Wait) time.Duration {
-	if operationCount == 0 || operationCount >= max(minUnpacedOperations, unpacedOperationsPerShard*shardCount) {
+func (p *submissionPacer) chooseInterval(now time.Time, operationCount, shardCount int, options *receipt.Options) time.Duration {
+	if operationCount == 0 || options.Timeout < minPacedTimeout || operationCount >= max(minUnpacedOperations, unpacedOperationsPerShard*shardCount) {
 		return 0
 	}
 	finalInterval := min(max(time.Duration(shardCount)*routingIntervalPerShard, minFinalRoutingInterval), maxFinalRoutingInterval)
 	loadInterval := time.Duration(p.updateOperationRate(now, operationCount) / operationRatePerMillisecond * float64(time.Millisecond))
 	switch {
-	case wait == receipt.WaitFinal:
+	case options.Wait == receipt.WaitFinal:
 		return finalInterval
 	case operationCount == 1:
 		return pendingRoutingInterval

@@ -74,7 +74,7 @@ func TestRoutingIntervalFollowsTheFanOutAndTheAwaitedReceipt(t *testing.T) {
 		{100, 64, receipt.WaitFinal, maxFinalRoutingInterval},
 		{8192, 64, receipt.WaitFinal, 0},
 	} {
-		if interval := new(submissionPacer).chooseInterval(time.Unix(1, 0), test.operationCount, test.shardCount, test.wait); interval != test.expected {
+		if interval := new(submissionPacer).chooseInterval(time.Unix(1, 0), test.operationCount, test.shardCount, &receipt.Options{Wait: test.wait, Timeout: time.Second}); interval != test.expected {
 			t.Errorf("the interval of %+v is %v", test, interval)
 		}
 	}
@@ -89,10 +89,16 @@ func TestBatchThatAwaitsPendingReceiptsWaitsOnlyOnABusyNode(t *testing.T) {
 		var interval time.Duration
 		for range 3 * rateWindow / time.Millisecond {
 			now = now.Add(time.Millisecond)
-			interval = p.chooseInterval(now, phase.operationsPerMillisecond, 64, receipt.WaitOutcome)
+			interval = p.chooseInterval(now, phase.operationsPerMillisecond, 64, &receipt.Options{Wait: receipt.WaitOutcome, Timeout: time.Second})
 		}
 		if interval != phase.expected {
 			t.Errorf("the interval at %d operations a millisecond is %v, expected %v", phase.operationsPerMillisecond, interval, phase.expected)
 		}
+	}
+}
+
+func TestCallWithAShortTimeoutDoesNotWait(t *testing.T) {
+	if interval := new(submissionPacer).chooseInterval(time.Unix(1, 0), 1, 64, &receipt.Options{Timeout: 30 * time.Millisecond}); interval != 0 {
+		t.Errorf("the interval is %v, expected 0", interval)
 	}
 }
