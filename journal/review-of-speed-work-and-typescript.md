@@ -1,6 +1,6 @@
 # A review of the speed work, the shedding and the TypeScript SDK
 
-The code was read without its authors. Two wrong answers were found, both through the TypeScript SDK, and both are fixed.
+The code was read without its authors. Two wrong answers of the TypeScript SDK and one data race were found, and all are fixed.
 
 ## A received transfer was reported as refused
 
@@ -19,6 +19,12 @@ events: 665 in the test of lost blocks.
 | The error names a lower height to continue from | Not built. Every other client would need the same rule |
 | **The node starts a new response at a loss** | Built |
 
+## A balance read raced with a shared Builder
+
+A store prefetches the buckets of its overlays before it executes a block. `GetAccounts` used the same code, but holds no overlay's mutex and may run off the loop, while a leader or a standby replaces those buckets.
+No balance could be wrong, and on amd64 a prefetch cannot fault. Other processors use ordinary loads, so a torn slice could have crashed the node. Only a block's execution prefetches the overlays now.
+The simulation has one thread, and the tests with real processes have too few accounts to share them, so the race detector had never seen a read beside a shared Builder.
+
 ## A refusal of the whole first attempt
 
 TypeScript reports `REFUSED` where Go reports an unknown status with an error. That stays. A unary handler runs only on a complete request, so a partial send has no effect. The submitting handlers return the seven
@@ -28,7 +34,7 @@ codes of a refusal only before they submit, and a token that ends later does not
 
 | Part | What was checked |
 | --- | --- |
-| Shared accounts | The cleanup is attached to the `State` that contains the array, so any pointer into the array keeps the overlay registered. A store commits only on its loop. The tests pass with `-race` and `GOGC=5` |
+| The rest of shared accounts | The cleanup is attached to the `State` that contains the array, so any pointer into the array keeps the overlay registered. A store commits only on its loop. The tests pass with `-race` and `GOGC=5` |
 | Clones in steps | Every write of a record or a slot is recorded, including those of the free list. No array shrinks or changes its position |
 | SHA and AES kernels | Their tests and those of the Merkle tree pass with `GODEBUG=cpu.all=off`. For arm64 they were only compiled |
 | Tagged fields | No load passes the struct's end, and no string that aliases a reader's buffer is kept. The tests of fields and credits pass with `checkptr=2` |

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,6 +103,37 @@ func TestSharedBuilderFollowsBlocksWhileItsBaseAppliesThem(t *testing.T) {
 	})
 	for _, next := range blocks {
 		requireNoError(t, base.ApplyBody(next.Body, nil))
+	}
+}
+
+// The race detector fails this test if a read of the base accesses the Builder's table, which grows meanwhile.
+func TestBaseServesReadsWhileItsSharedBuilderExecutes(t *testing.T) {
+	const accountCount = 4000
+	base := newRichBuilder(accountCount).State().Clone()
+	shared := state.NewBuilder(cloneShared(base), block.Hash{1}, 1, 0, block.Hash{})
+	transfers := make([]block.Operation, 500)
+	generateTraffic(rand.New(rand.NewPCG(1, 2)), accountCount, transfers, nil)
+	indexes, accounts := []uint64{transfers[0].From.Index(base.ShardCount())}, make([]state.Account, 1)
+	expected := base.GetAccount(indexes[0])
+	var reader sync.WaitGroup
+	var isDone atomic.Bool
+	started := make(chan struct{})
+	reader.Go(func() {
+		close(started)
+		for isLast := false; !isLast; {
+			isLast = isDone.Load()
+			base.GetAccounts(indexes, accounts)
+		}
+	})
+	<-started
+	shared.OpenBlock(benchmarkTime)
+	for index := range transfers {
+		shared.Execute(&transfers[index])
+	}
+	isDone.Store(true)
+	reader.Wait()
+	if accounts[0] != expected {
+		t.Errorf("the base has the account %+v, expected %+v", accounts[0], expected)
 	}
 }
 

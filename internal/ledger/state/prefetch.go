@@ -13,8 +13,10 @@ const prefetchBatchSize = 128
 // prefetcher loads records into the processor's cache. Its cache misses overlap, whereas execution would wait for
 // each in turn.
 type prefetcher struct {
-	state     *State
-	array     *recordArray
+	state *State
+	array *recordArray
+	// overlays are those of array while a block holds their mutexes. Otherwise their Builders may be changing them.
+	overlays  []*overlay
 	positions [prefetchBatchSize]uint32
 	count     int
 }
@@ -38,7 +40,7 @@ func (p *prefetcher) addRecord(position uint64) {
 func (p *prefetcher) loadRecords() {
 	var buffer [2 * prefetchBatchSize]*byte
 	array, addresses := p.array, buffer[:0]
-	for _, dependent := range array.overlays {
+	for _, dependent := range p.overlays {
 		dependent.groups.prefetchBuckets(p.positions[:p.count])
 	}
 	if array.overlay != nil {
@@ -62,7 +64,7 @@ func (s *State) PrefetchAccounts(operations []block.Operation) {
 	if s.accounts.isPartial() {
 		return
 	}
-	p := prefetcher{state: s, array: &s.accounts}
+	p := prefetcher{state: s, array: &s.accounts, overlays: s.accounts.overlays}
 	for index := range operations {
 		p.addAccount(operations[index].From)
 		p.addAccount(operations[index].To)
@@ -74,7 +76,7 @@ func (s *State) PrefetchAccounts(operations []block.Operation) {
 		}
 	}
 	p.loadRecords()
-	p.array = &s.holds
+	p.array, p.overlays = &s.holds, nil
 	for index := 0; index < len(operations) && s.holdSlotCount > 0; index++ {
 		if slot := operations[index].GetDetails().Resolved.HoldSlot; slot != 0 && slot <= uint64(s.holds.LeafCount()) {
 			p.addRecord(slot - 1)
@@ -87,7 +89,7 @@ func (s *State) prefetchPayees(credits []block.Credit) {
 	if s.accounts.isPartial() {
 		return
 	}
-	p := prefetcher{state: s, array: &s.accounts}
+	p := prefetcher{state: s, array: &s.accounts, overlays: s.accounts.overlays}
 	for index := range credits {
 		p.addAccount(credits[index].To)
 	}
