@@ -82,11 +82,23 @@ The second run's p99 is that of the first 60 s. When the leaders were then balan
 With one replica in each region, every source is distant, and a download has one chunk in flight: 8 MB/s at 60 ms, or a day for 700 GB. Several chunks in flight would need a new transfer protocol, and the source verifies a file in order.
 So a chunk grows to what the link carries within the window's allowed delay. A slow or congested link keeps the small one.
 
+**At the [national peak](national-peak.md), on separate machines, this missed the goal.** Only 3 of 8 replicas stored new blocks after 73 s, and p99 rose on hosts that were noisy anyway.
+
+| What the node's log and metrics show | Cause |
+| --- | --- |
+| The first copy began after 9 s | The node computes eight genesis states first, and twice reported itself as slow |
+| A state took 44 s, at 6 MB/s | That is one chunk of 512 KiB for each round trip, so the chunks had not grown |
+| Four copies had begun after 12 s, and the eighth after 54 s. The node copied 1.85 GB in all, about 30 MB/s | The window admits copies only as its limit grows |
+| Three histories began at 65 to 68 s, beside five states | A history needed only room in the window. It now waits while the node copies any state, which cannot account for the miss |
+
+The second and third rows probably have one cause, which we did not measure: the window takes a chunk that is 25 ms late for a queue of its own making, and a busy node and its links are that late by themselves.
+Our link had no jitter, so it hid this. The next step is a floor for the rate of a state's copy, at 5 MB/s for each replica, or a baseline that follows the delay of other traffic. Either trades against p99, so it needs that cluster.
+
 **Restart.** In the first run a killed node served after 3.3 s with 5.6 million payments and credits to replay on each shard, and after 4.6 s with 12.5 million. Both include about 1.2 s for the genesis, and the node shared the four cores with the whole cluster.
 A store opened in 5.2 to 5.9 s at the longest interval between snapshots, 70 million index entries, in an uncommitted benchmark. So nothing was changed for the goal of 10 s. More frequent snapshots would have cost every payment.
 All files were in the page cache. After a reboot a node of 8 such replicas reads about 4.5 GB, which needs a disk of 500 MB/s.
 
-Not measured: a history above 1 GB with real processes, and the automatic replacement, which copies four replicas at a time.
+Not measured: the whole copy of a history above 1 GB with real processes, and the automatic replacement, which copies four replicas at a time.
 
 ## Tests
 
@@ -98,6 +110,8 @@ Two tests first failed because so short a history is replayed from the genesis b
 
 A second reader found no way to a wrong answer, but these faults: `remove` waited for ever for history holders while over a third of the nodes were silent; `recover` ignored a state-only
 copy whose earlier blocks were in the location; and such a copy could outrank a draining complete one in an election. `test/operations/state_first_test.go` empties and crashes every node in turn under load.
+
+One of 500 seeds reported a damaged replica as stalled. It was copying 6 MB in the test's chunks of 1,000 bytes, and had reached file 85 of 86. The simulation now extends its timeout while one transfer of over 30 s still advances.
 
 ## Open
 

@@ -16,7 +16,34 @@ const (
 	// progressTimeout is far above every backoff and transfer timeout, so reaching it means a stall.
 	progressTimeout = 90 * time.Second
 	pollInterval    = 100 * time.Millisecond
+	// longCopyTime is the age from which a store's copy that still advances extends that timeout, by as much.
+	longCopyTime = 30 * time.Second
 )
+
+// copyProgress describes one transfer of a store. With chunks of 1,000 bytes, the store of a load burst can take minutes.
+type copyProgress struct {
+	startTime, advanceTime time.Duration
+	remainingBytes         int64
+}
+
+func (s *simulation) observeStoreChunk(chunk *wire.StoreChunk) {
+	switch progress := s.copies[chunk.GetTransferId()]; {
+	case chunk.GetProbeNumber() != 0:
+	case progress == nil:
+		s.copies[chunk.GetTransferId()] = &copyProgress{startTime: s.Now(), remainingBytes: chunk.GetRemainingBytes()}
+	case chunk.GetRemainingBytes() < progress.remainingBytes:
+		progress.advanceTime, progress.remainingBytes = s.Now(), chunk.GetRemainingBytes()
+	}
+}
+
+func (s *simulation) isLongCopyAdvancing() bool {
+	for _, progress := range s.copies {
+		if s.Now()-progress.startTime > longCopyTime && s.Now()-progress.advanceTime < time.Second {
+			return true
+		}
+	}
+	return false
+}
 
 // runUntil advances the simulation until condition holds, timeout has passed or a check has failed.
 func (s *simulation) runUntil(timeout time.Duration, condition func() bool) {
@@ -39,6 +66,9 @@ func (s *simulation) waitUntilResolved(findProblem func() string) {
 		problem := findProblem()
 		if problem == "" {
 			return
+		}
+		if s.Now() > deadline && s.isLongCopyAdvancing() {
+			deadline += longCopyTime
 		}
 		if s.Now() > deadline {
 			s.failf("no progress: %s%s", problem, s.describeCluster())

@@ -43,6 +43,8 @@ type simulation struct {
 	// operatorTask names the configuration change in progress, if any.
 	operatorTask string
 	stopOperator func()
+	// copies is indexed by transfer ID.
+	copies map[uint64]*copyProgress
 	// machineCounts includes removed machines, whose names are not used again.
 	machineCounts map[wire.Role]int
 
@@ -58,7 +60,7 @@ func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)
 	s := &simulation{
 		Scheduler: scheduler, parameters: drawParameters(scheduler), history: newHistory(), sharedLocation: newSharedLocation(),
 		network: scheduler.NewNetwork(), verifier: newCachingVerifier(), coverage: map[string]int{},
-		machineCounts: map[wire.Role]int{}, stopOperator: func() {},
+		copies: map[uint64]*copyProgress{}, machineCounts: map[wire.Role]int{}, stopOperator: func() {},
 	}
 	// Every third seed has a history location, with one of three retentions.
 	s.hasLocation, s.localRetention = seed%3 == 0, []time.Duration{time.Hour, 0, 3 * time.Second}[seed/3%3]
@@ -191,6 +193,8 @@ func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Mes
 		}
 	case *wire.OrdererHeartbeat:
 		s.checkLedgerTime(from.Name, block.Timestamp(message.GetLedgerTime()))
+	case *wire.StoreChunk:
+		s.observeStoreChunk(message)
 	case *wire.BlockBody:
 		if !block.IsSubstitute(message.GetBody()) {
 			s.bodies[block.HashBody(message.GetBody())] = message.GetBody()

@@ -65,7 +65,7 @@ type chunkLimit struct {
 // Priority is a download's class. The chunks of one class take equal turns.
 type Priority int
 
-// The priorities. A download waits for no download of a later one.
+// The priorities. A download waits for no download of a later one, and is not admitted beside one of an earlier one.
 const (
 	Foreground Priority = iota
 	Background
@@ -104,7 +104,9 @@ func (w *Window) TryAdmitDownload(priority Priority, candidates []string, failur
 		return cmp.Or(failureCounts[a]-failureCounts[b], w.getSource(b).countMissingDownloads(priority)-w.getSource(a).countMissingDownloads(priority))
 	})
 	state := w.getSource(source)
-	if isAdmitted = min(state.countMissingDownloads(priority), w.total.countMissingDownloads(priority)) > 0; isAdmitted {
+	isAdmitted = min(state.countMissingDownloads(priority), w.total.countMissingDownloads(priority)) > 0 &&
+		(priority == Foreground || w.total.downloadCounts[Foreground] == 0)
+	if isAdmitted {
 		state.downloadCounts[priority]++
 		w.total.downloadCounts[priority]++
 	}

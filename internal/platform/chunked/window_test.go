@@ -205,6 +205,11 @@ func TestBackgroundDownloadsDelayNoForegroundOne(t *testing.T) {
 	if count := admitAll(Background); count != 0 {
 		t.Errorf("%d background downloads were admitted, expected none while the foreground ones fill the window", count)
 	}
+	window = new(Window)
+	window.TryAdmitDownload(Foreground, []string{"peer"}, nil)
+	if count := admitAll(Background); count != 0 {
+		t.Errorf("%d background downloads were admitted beside one foreground download, expected none", count)
+	}
 }
 
 func TestBackgroundChunksWaitForForegroundOnes(t *testing.T) {
