@@ -37,6 +37,16 @@ No money was lost or paid twice, no group was paid in part, and no balance was w
 
 One behaviour stays. A token without the scope for a group's first payer can resend the exact group, is refused for good, and so returns its escrows. It must know every field of the group, and a return is safe at any time.
 
+## The last run
+
+All 21 scenarios then ran on e419fa6c, with 38 s of faults where they inject any. No balance or outcome was wrong, and three reported something:
+
+| Report | Cause |
+| --- | --- |
+| One payer's transfers ran out of order | The checker. The client had left permanently refused transfers out of a resend, and sent them again later |
+| Two falsifications were missed | Probably the short record. All 30 were found in a record of 60 s |
+| One random batch of bad input had no outcome after 120 s of whole resends | **Not confirmed**, since its receipts were not kept. A group across shards that follows an unknown payer is `unavailable` in every whole resend, which would explain it. The manual now has that case |
+
 ## Times
 
 Medians of 15 or 16 calls, with four shards and 0.2 s proofs, on three cores that other clusters shared. The busy account had about 20 debits and 40 credits a second.
