@@ -65,3 +65,12 @@ Medians of 15 or 16 calls, with four shards and 0.2 s proofs, on three cores tha
 - A remote member is charged room for both its return and its diversions, which seemed too much for a block. The largest group is final all the same.
 
 Not covered: groups on the stream and over gRPC, the end of a month, and escrows in a shard that has lost blocks.
+
+## Two tests that had not met escrows
+
+- The planted bug `IDForgottenAtFailover` repeats transfers after a failover. It repeated one that funds an escrow, and the node stopped at the second escrow's deadline before the checker could name the repeated ID. The bug now spares linked transfers, as it spared holds,
+  and the test expects the same violation. A second reader found no way to two escrows under one key without it.
+- In seed 148 of `TestDiscardingAfterTheLossOfMostOrderers`, a group was refused because it followed an unknown payer's group in its call, and its funded member was rejected. The manual has that rule, and the model lacked it. The model now allows a lone rejection after such a
+  refusal, whose payer `checkRefusal` checks. That is slightly looser.
+
+Of 1,000 seeds on two commits, five had a call that answered just after its timeout, because an idle routing loop ticked late. Four of those were replayed after the fix and pass, and the fifth led to it. One more ran out of time during a slow copy, for which the test now waits while it advances.

@@ -178,3 +178,15 @@ So the work gained little on 8 shards, where single calls even took 0.3 cores mo
 
 Three runs with a killed and a paused node then landed on a host that withheld 460 to 830 s of CPU time in each run of 98 s. In five of those six loads the nodes shed 35 to 60% of the reads, and the generators fell 0.5 to 1.6 s behind. No answer was wrong. They show nothing about the
 faults, and we did not keep their final latencies.
+
+We repeated them on beb210aa, where the host withheld 41, 21 and 4 s. Every payment was final, and no answer was wrong. The last two rows have 64 shards, 40 million accounts and 60,000 streamed transfers a second.
+
+| Figure | Three runs | Goal |
+| --- | --- | --- |
+| The worst second's p99 with a killed node, ms (about 600 without) | **854; 755; 834** | 150 more |
+| With a paused node, ms | 802; 798; 750 | 250 more |
+| `pollard totals`, s | 0.62; 0.61; 0.57 | 2 |
+| A change of the limit rules, here of the UTC offset, s | 1.34; 1.24; 1.23 | 2 |
+
+**The kill misses its goal, and may have become worse:** it was 749 and 764 ms on a quiet host before this work. The series were not alternated, so we do not know. The first run also had 4,070 failed reads. Small calls now wait up to 5 ms for a shared forward, and repeats of slow
+reads have a budget. We have tested neither as the cause.
