@@ -105,7 +105,8 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		s.reportReceipt(index, true)
 	case StatusAccepted, StatusRejectionPending:
 		receipt.setOutcome(message)
-		if state.inDoubt = state.inDoubt || last; s.options.WaitAccepted {
+		state.inDoubt = state.inDoubt || last
+		if s.options.WaitAccepted {
 			state.tentativeEpoch, state.tentativeNumber = message.Epoch, message.Number
 		}
 		s.reportReceipt(index, s.options.WaitAccepted)

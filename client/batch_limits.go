@@ -59,7 +59,8 @@ func checkRequestSize(transfers []Transfer, protocol Protocol) error {
 		}
 		byteCount = len(encoded)
 	}
-	if byteCount += requestFieldBytes; byteCount > MaxRequestBytes {
+	byteCount += requestFieldBytes
+	if byteCount > MaxRequestBytes {
 		return connect.Errorf(connect.CodeInvalidArgument, "the batch needs a request of %d bytes, above the limit of %d", byteCount, MaxRequestBytes)
 	}
 	return nil

@@ -49,7 +49,8 @@ func iteratePages[Page interface{ GetNextPageToken() string }](firstToken string
 	return func(yield func(Page, error) bool) {
 		for token := firstToken; ; {
 			page, err := readPage(token)
-			if token = page.GetNextPageToken(); !yield(page, err) || err != nil || token == "" {
+			token = page.GetNextPageToken()
+			if !yield(page, err) || err != nil || token == "" {
 				return
 			}
 		}

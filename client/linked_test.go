@@ -27,7 +27,8 @@ func TestLinkedTransfersAreResentWholeOrNotAtAll(t *testing.T) {
 			runWithEachProtocol(t, func(t *testing.T, options client.Options) {
 				var amounts []uint64
 				cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-					if amounts = append(amounts, transfer.Amount); len(amounts) <= len(test.firstAnswers) {
+					amounts = append(amounts, transfer.Amount)
+					if len(amounts) <= len(test.firstAnswers) {
 						return answers{test.firstAnswers[len(amounts)-1]}
 					}
 					return answers{final}

@@ -32,7 +32,8 @@ func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
 			var amounts []uint64
 			resends := make(chan []uint64, 1)
 			cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-				switch amounts = append(amounts, transfer.Amount); {
+				amounts = append(amounts, transfer.Amount)
+				switch {
 				case len(amounts) == 1:
 					return test.firstAnswers
 				case len(amounts) <= transferCount:
@@ -67,7 +68,8 @@ func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipts ...*
 			return next
 		},
 		Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-			switch amounts = append(amounts, transfer.Amount); len(amounts) {
+			amounts = append(amounts, transfer.Amount)
+			switch len(amounts) {
 			case 1:
 				return answers{{Status: client.StatusAccepted, Epoch: accepted.Epoch, Number: 1}}
 			case 2:

@@ -151,7 +151,8 @@ type TransferRecord struct {
 // ToProto returns the record as the API's message.
 func (r TransferRecord) ToProto() *pollardv1.Receipt {
 	message := r.Receipt.ToProto()
-	if message.RefundedAmount = r.RefundedAmount; r.Transfer != nil {
+	message.RefundedAmount = r.RefundedAmount
+	if r.Transfer != nil {
 		message.Transfer, message.Caller, message.Limits = r.Transfer.encode(new(pollardv1.Transfer)), &r.Caller, r.Limits
 		message.AccountCode, message.Cause = r.AccountCode, r.Cause
 	}

@@ -84,7 +84,8 @@ func (b *readBatcher[Query, Result]) enqueueRead(queue *readQueue[Query, Result]
 func (q *readQueue[Query, Result]) takeReads() []*singleRead[Query, Result] {
 	count := min(len(q.reads), MaxBatchSize)
 	reads := q.reads[:count:count]
-	if q.reads = q.reads[count:]; len(q.reads) == 0 {
+	q.reads = q.reads[count:]
+	if len(q.reads) == 0 {
 		if q.delayTimer != nil {
 			q.delayTimer.Stop()
 		}

@@ -25,12 +25,14 @@ func TestMergedReadWaitsForNoDistantRequest(t *testing.T) {
 			callers.Go(func() {
 				read, startTime := &singleRead[int, int]{query: index, done: make(chan struct{})}, time.Now()
 				batcher.enqueueRead(queue, read)
-				if <-read.done; read.result != index || time.Since(startTime) > roundTrip+maxMergeDelay {
+				<-read.done
+				if read.result != index || time.Since(startTime) > roundTrip+maxMergeDelay {
 					t.Errorf("read %d gave %d after %v, expected at most %v", index, read.result, time.Since(startTime), roundTrip+maxMergeDelay)
 				}
 			})
 		}
-		if callers.Wait(); requestCount.Load() > readCount/10 {
+		callers.Wait()
+		if requestCount.Load() > readCount/10 {
 			t.Errorf("%d reads took %d requests, expected at most a tenth as many", readCount, requestCount.Load())
 		}
 	})

@@ -34,7 +34,8 @@ func (c refusingConnection) Write(data []byte) (int, error) {
 func TestRefusedStreamOfAnExecutedCallLeavesItInDoubt(t *testing.T) {
 	attemptCount := 0
 	cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-		if attemptCount++; attemptCount == 2 {
+		attemptCount++
+		if attemptCount == 2 {
 			return answers{overloaded}
 		}
 		return answers{c.Execute(transfer)}

@@ -207,7 +207,8 @@ func (s *Submission) abort(cause error) {
 		return
 	}
 	defer s.unlock()
-	if s.err = cause; s.lastFailure != nil {
+	s.err = cause
+	if s.lastFailure != nil {
 		s.err = fmt.Errorf("%w (after: %v)", cause, s.lastFailure)
 	}
 	message := s.err.Error()

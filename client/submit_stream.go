@@ -74,7 +74,8 @@ func (s *submitStream) enqueue(a *attempt) bool {
 	if s.closed {
 		return false
 	}
-	if s.queue = append(s.queue, a); len(s.queue) == 1 {
+	s.queue = append(s.queue, a)
+	if len(s.queue) == 1 {
 		select {
 		case s.wakeup <- struct{}{}:
 		default:
@@ -180,7 +181,8 @@ func (s *submitStream) fillRequest(request *pollardv1.SubmitTransfersRequest) *s
 		isOpen := a.markSent(func() {
 			for _, index := range a.indexes {
 				position := len(messages)
-				if messages = slices.Grow(messages, 1)[:position+1]; messages[position] == nil {
+				messages = slices.Grow(messages, 1)[:position+1]
+				if messages[position] == nil {
 					messages[position] = &pollardv1.Transfer{}
 				}
 				a.submission.transfers[index].encode(messages[position])

@@ -291,7 +291,8 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 	}
 	if message.ExpiresAt != nil {
 		// The zero time would mean no expiry. A node reads all times up to 1970 alike.
-		if t.ExpiresAt = message.ExpiresAt.AsTime(); t.ExpiresAt.IsZero() {
+		t.ExpiresAt = message.ExpiresAt.AsTime()
+		if t.ExpiresAt.IsZero() {
 			t.ExpiresAt = time.Unix(0, 0).UTC()
 		}
 	}

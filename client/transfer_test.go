@@ -44,7 +44,8 @@ func openClient(t testing.TB, config client.Config, options client.Options) *cli
 func startScript(t *testing.T, script ...answers) *fakeledger.Cluster {
 	var ids []string
 	return fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-		if ids = append(ids, transfer.Id); transfer.Id != ids[0] {
+		ids = append(ids, transfer.Id)
+		if transfer.Id != ids[0] {
 			t.Errorf("attempt %d has ID %s, expected %s", len(ids), transfer.Id, ids[0])
 		}
 		return script[min(len(ids), len(script))-1]
@@ -107,7 +108,8 @@ func TestResendRules(t *testing.T) {
 			var statuses []client.Status
 			test.options.OnUpdates = func(updates []client.Update) {
 				for _, update := range updates {
-					if statuses = append(statuses, update.Status); update.Last != (len(statuses) == len(test.expected)) {
+					statuses = append(statuses, update.Status)
+					if update.Last != (len(statuses) == len(test.expected)) {
 						t.Errorf("update %d has Last %t", len(statuses), update.Last)
 					}
 				}
@@ -141,7 +143,8 @@ func TestFailoverPaysOnceAndReportsNoRefusal(t *testing.T) {
 				attemptCount := 0
 				cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, node int, transfer *pollardv1.Transfer) answers {
 					outcome := c.Execute(transfer)
-					switch attemptCount++; attemptCount {
+					attemptCount++
+					switch attemptCount {
 					case 1:
 						fail(c.Nodes[node])
 						return answers{nil}
@@ -190,7 +193,8 @@ func TestRefusalIsNotReportedOnceResent(t *testing.T) {
 	defer cancel()
 	attemptCount := 0
 	cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(*fakeledger.Cluster, int, *pollardv1.Transfer) answers {
-		if attemptCount++; attemptCount == 1 {
+		attemptCount++
+		if attemptCount == 1 {
 			return answers{overloaded}
 		}
 		cancel()

@@ -29,7 +29,8 @@ func openTruncatedClient(t *testing.T, protocol client.Protocol, hasContentLengt
 		recorder := httptest.NewRecorder()
 		node.ServeHTTP(recorder, request)
 		body := recorder.Body.Bytes()
-		if maps.Copy(writer.Header(), recorder.Header()); hasContentLength {
+		maps.Copy(writer.Header(), recorder.Header())
+		if hasContentLength {
 			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		}
 		if lengths, index := []int{0, len(body) / 2, len(body) - 1}, callCount.Add(1)-1; index < int64(len(lengths)) {

@@ -105,7 +105,8 @@ func recoverCluster(command *cobra.Command, caller *recoveryCaller, request *pol
 	}
 	if request.GetDiscardLostBlocks() {
 		losses, err := reportLosses(command, caller, response.GetLosses(), reportDirectory)
-		if lines = append(lines, losses...); err != nil {
+		lines = append(lines, losses...)
+		if err != nil {
 			return "", err
 		}
 	}

@@ -24,7 +24,8 @@ func (w *eventWriter) writeEvents(response *pollardv1.WatchTransfersResponse) er
 		if index == len(response.GetEvents())-1 {
 			cursor = response.GetCursor()
 		}
-		if line.text = line.text[:0]; w.isJSON {
+		line.text = line.text[:0]
+		if w.isJSON {
 			line.addEventObject(event, w.times.formatTime(event.GetTime()), cursor)
 		} else {
 			line.addEventText(event, w.times.formatTime(event.GetTime()), cursor)

@@ -104,7 +104,8 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 		buffer = append(buffer, w.lastAttributesText...)
 		w.getSum(account.Asset).net += account.Balance - account.Overdrawn
 	}
-	if w.accountCount += uint64(len(accounts)); time.Since(w.progressAt) >= time.Second {
+	w.accountCount += uint64(len(accounts))
+	if time.Since(w.progressAt) >= time.Second {
 		w.progressAt = time.Now()
 		fmt.Fprintf(w.progress, "Exporting: %d accounts\n", w.accountCount)
 	}

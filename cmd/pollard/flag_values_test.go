@@ -32,7 +32,8 @@ func TestEveryFlagHasOneReading(t *testing.T) {
 			}
 		}
 		if value.Type() == "integer" && value.String() != "" {
-			if integerCount++; value.Set("010") != nil || value.String() != "10" {
+			integerCount++
+			if value.Set("010") != nil || value.String() != "10" {
 				t.Errorf("%s reads 010 as %s, expected 10", name, value)
 			}
 		}

@@ -48,7 +48,8 @@ func (e *lineEncoder) addFlag(name string, isSet bool) {
 }
 
 func (e *lineEncoder) addString(name, value string) {
-	switch e.addName(name); {
+	e.addName(name)
+	switch {
 	case !needsEscaping(value):
 		e.text = append(append(append(e.text, '"'), value...), '"')
 	case e.isJSON:

@@ -46,7 +46,8 @@ func main() {
 	if err != nil {
 		rootCommand.PrintErrln("pollard:", err)
 	}
-	if flushOutputs(); err != nil {
+	flushOutputs()
+	if err != nil {
 		os.Exit(1)
 	}
 }

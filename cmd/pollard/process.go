@@ -90,7 +90,8 @@ func newStopContext(parent context.Context) context.Context {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
 	context.AfterFunc(parent, func() {
 		// Stop waits for a signal that is being delivered.
-		if signal.Stop(terminations); len(terminations) > 0 {
+		signal.Stop(terminations)
+		if len(terminations) > 0 {
 			cancel(daemon.ErrHandOver)
 		}
 		cancel(context.Cause(parent))

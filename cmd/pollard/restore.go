@@ -79,7 +79,8 @@ Two clusters must never spend the same money, so a restore needs either the old 
 		if flags.Changed("replaces-generation") {
 			options.ReplacedGeneration = new(block.Generation(replacedGeneration))
 		}
-		if local.NodeCount = cmp.Or(local.NodeCount, local.ReplicaCount); *topologyPath == "" {
+		local.NodeCount = cmp.Or(local.NodeCount, local.ReplicaCount)
+		if *topologyPath == "" {
 			options.Topology, err = config.NewLocalTopology(local)
 		} else {
 			options.Topology, err = config.LoadTopology(*topologyPath)

@@ -139,7 +139,8 @@ func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON
 	remainingCount := cmp.Or(limit, math.MaxUint64)
 	for page, err := range pages {
 		entries := page.GetEntries()
-		if summary = page.GetSummary(); uint64(len(entries)) > remainingCount {
+		summary = page.GetSummary()
+		if uint64(len(entries)) > remainingCount {
 			entries, summary = entries[:remainingCount], nil
 		}
 		for index := 0; index < len(entries) && writeError == nil; index++ {
@@ -152,7 +153,8 @@ func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON
 		if err := errors.Join(err, writeError); err != nil {
 			return nil, err
 		}
-		if remainingCount -= uint64(len(entries)); remainingCount == 0 {
+		remainingCount -= uint64(len(entries))
+		if remainingCount == 0 {
 			break
 		}
 	}
@@ -163,7 +165,8 @@ func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON
 func printSummary(command *cobra.Command, pages statementPages, isJSON bool) error {
 	var summary *pollardv1.StatementSummary
 	for page, err := range pages {
-		if summary = page.GetSummary(); err != nil {
+		summary = page.GetSummary()
+		if err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,8 @@ prints the receipts and fails unless all succeeded. Repeating it returns the fir
 		}
 		response := new(pollardv1.CreateTransfersResponse)
 		for _, receipt := range receipts {
-			if response.Receipts = append(response.Receipts, receipt.ToProto()); !flags.json {
+			response.Receipts = append(response.Receipts, receipt.ToProto())
+			if !flags.json {
 				err = errors.Join(err, flags.printReceipt(command, receipt))
 			}
 		}

@@ -45,7 +45,8 @@ An interruption is an error if --count has not been reached.`,
 				return err
 			}
 			cursor = response.GetCursor()
-			if eventCount += uint64(len(response.GetEvents())); countLimit != 0 && eventCount >= countLimit {
+			eventCount += uint64(len(response.GetEvents()))
+			if countLimit != 0 && eventCount >= countLimit {
 				return errEventCountReached
 			}
 			return nil

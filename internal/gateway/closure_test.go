@@ -29,7 +29,8 @@ type lookupNode struct {
 func (n *lookupNode) Lookup(lookups []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
 	answers := make([]receipt.Receipt, len(lookups))
 	for index, lookup := range lookups {
-		if answers[index].Status = receipt.StatusNotFound; lookup.Key.From.Shard(testShardCount) == 0 {
+		answers[index].Status = receipt.StatusNotFound
+		if lookup.Key.From.Shard(testShardCount) == 0 {
 			answers[index].Status = n.firstShardStatus
 		}
 	}

@@ -189,7 +189,8 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if peer := g.relay.SelectPeer(request, p.isStream); peer != nil && g.relayCall(ctx, p, e, peer, writer, request) {
 		return
 	}
-	if e.body, e.writer = request.Body, writer; p.isStream {
+	e.body, e.writer = request.Body, writer
+	if p.isStream {
 		writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream.
 		ctx = submission.AttachBody(ctx, e)
 	} else {

@@ -26,7 +26,8 @@ func TestLookupWithoutAMajorityHasTheHeightOfAHoldEnding(t *testing.T) {
 	lookups := lookup.NewService(backend.NewLedger(node, f.chain))
 	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
 		response, err := lookups.GetTransfers(ctx, &pollardv1.GetTransfersRequest{Keys: []*pollardv1.TransferKey{{Id: testID, From: 1}}})
-		if requireNoError(t, err); response.Receipts[0].HoldEnding == nil || response.GetHeight() != testHeight+1 {
+		requireNoError(t, err)
+		if response.Receipts[0].HoldEnding == nil || response.GetHeight() != testHeight+1 {
 			t.Errorf("the response is %v, expected a hold's ending and height %d", response, testHeight+1)
 		}
 	})

@@ -236,7 +236,7 @@ func (f *fixture) chargeWaste(t *testing.T, token string) {
 	ctx, e := f.gateway.startExchange(t.Context())
 	defer e.call.End()
 	_ = e.call.Admit(admission.Token{Name: token}, admission.ClassPayment, maps.All(http.Header{})) // A refused call can be charged too.
-	admission.ChargeWaste(ctx, admission.Waste{RefusedCount: 1 << 30})
+	admission.ChargeWaste(ctx, admission.WastedWork{RefusedCount: 1 << 30})
 }
 
 func TestStreamOfATokenThatWastesCPUPauses(t *testing.T) {
@@ -282,7 +282,7 @@ func TestFloodBesideAnotherTokenIsRefusedUnread(t *testing.T) {
 	f := newFixture(t)
 	f.requirePayment(t, "admin")
 	ctx := f.admitCancelledCall(t, "transfer", admission.ClassPayment)
-	admission.ChargeWaste(ctx, admission.Waste{ResentCount: 1 << 20})
+	admission.ChargeWaste(ctx, admission.WastedWork{ResentCount: 1 << 20})
 
 	// A body that is read is invalid. The deadline shortens the delay of the answer.
 	request := f.newRequest(t, "transfer", "CreateTransfers", "application/json", strings.NewReader(strings.Repeat("x", 100_000)))
@@ -290,7 +290,8 @@ func TestFloodBesideAnotherTokenIsRefusedUnread(t *testing.T) {
 	f.requirePayment(t, "admin")
 	response, err := f.h2c.Do(request)
 	requireNoError(t, err)
-	if _ = response.Body.Close(); response.StatusCode != http.StatusTooManyRequests {
+	_ = response.Body.Close()
+	if response.StatusCode != http.StatusTooManyRequests {
 		t.Errorf("status is %d, expected 429", response.StatusCode)
 	}
 	f.requireLimited(t, admission.CauseSurge)

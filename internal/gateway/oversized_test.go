@@ -37,7 +37,8 @@ func TestOversizedRequestOverHTTP2IsReadToItsEnd(t *testing.T) {
 	body := strings.NewReader(strings.Repeat(" ", 4*admission.MaxRequestBytes))
 	response, err := f.h2c.Do(f.newRequest(t, "transfer", "CreateTransfers", "application/json", body))
 	requireNoError(t, err)
-	if _ = response.Body.Close(); response.StatusCode != http.StatusBadRequest || body.Len() != 0 {
+	_ = response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest || body.Len() != 0 {
 		t.Errorf("status is %d with %d bytes unsent, expected 400 and none", response.StatusCode, body.Len())
 	}
 }
@@ -51,7 +52,8 @@ func TestClientThatWritesItsWholeRequestFirstGetsTheSizeError(t *testing.T) {
 	requireNoError(t, request.Write(connection))
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	requireNoError(t, err)
-	if _ = response.Body.Close(); response.StatusCode != http.StatusBadRequest {
+	_ = response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
 		t.Errorf("status is %d, expected 400", response.StatusCode)
 	}
 }

@@ -212,7 +212,8 @@ func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T)
 	for _, isTreasury := range []bool{false, true} {
 		node := newReservingNode(map[string]block.AccountID{text: 0})
 		node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
-			if operation.Details.Resolved.Account = plainAccount; operation.ID == reference.DeriveUniqueID(text) {
+			operation.Details.Resolved.Account = plainAccount
+			if operation.ID == reference.DeriveUniqueID(text) {
 				operation.Details.Resolved.Account = uniqueAccount
 			} else if operation.Details.Treasury {
 				return new(receipt.NewRefused(0, receipt.RefusalConflict))

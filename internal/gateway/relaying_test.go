@@ -166,7 +166,8 @@ func TestHandlerBesideTheAPINeedsTheReadScope(t *testing.T) {
 	for token, expected := range map[string]int{"": http.StatusUnauthorized, "transfer": http.StatusForbidden, "read": http.StatusNotFound} {
 		request, response := httptest.NewRequest(http.MethodGet, "/metrics", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+token)
-		if handler.ServeHTTP(response, request); response.Code != expected {
+		handler.ServeHTTP(response, request)
+		if response.Code != expected {
 			t.Errorf("token %q gets status %d, expected %d", token, response.Code, expected)
 		}
 	}

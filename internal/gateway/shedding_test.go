@@ -52,7 +52,8 @@ func TestOverloadedNodeRefusesCallsBeforeTheirBodies(t *testing.T) {
 		} else {
 			admission.AdmitOperations(lookup, 1<<30, nil)
 		}
-		if startCall(now); server.status != test.expectedStatus || (server.receiver == nil) != (test.expectedStatus != 0) {
+		startCall(now)
+		if server.status != test.expectedStatus || (server.receiver == nil) != (test.expectedStatus != 0) {
 			t.Errorf("%+v has status %d, and its body is read: %t", test, server.status, server.receiver != nil)
 		}
 		p.FinishBatch()

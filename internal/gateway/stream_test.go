@@ -108,7 +108,8 @@ func TestOversizedBatchEndsTheStreamAfterOpenBatches(t *testing.T) {
 	time.AfterFunc(300*time.Millisecond, f.node.resume)
 	_ = stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: []*pollardv1.Transfer{{Reference: strings.Repeat("x", admission.MaxRequestBytes)}}})
 	histories, err := readStream(stream)
-	if requireCode(t, err, connect.CodeInvalidArgument); histories["0/0"] != "(3 STATUS_FINAL true)" {
+	requireCode(t, err, connect.CodeInvalidArgument)
+	if histories["0/0"] != "(3 STATUS_FINAL true)" {
 		t.Errorf("receipts are %v, expected the final receipt of the open batch", histories)
 	}
 }

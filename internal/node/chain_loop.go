@@ -54,7 +54,8 @@ func (l *chainLoop) wake() { l.Post(func() {}) }
 func (l *chainLoop) wrapTask(task func()) func() {
 	return func() {
 		l.applyUpdates()
-		if task(); l.afterTask != nil {
+		task()
+		if l.afterTask != nil {
 			l.afterTask()
 		}
 	}

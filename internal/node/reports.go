@@ -74,7 +74,8 @@ func (n *Node) collectLocalReports(withActivity bool, done func([]*wire.ReplicaR
 		createReport = (*replica.Replica).CreateActivityReport
 	}
 	mapReplicas(n, createReport, func(reports []*wire.ReplicaReport) {
-		if reports = slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return report == nil }); len(reports) > 0 {
+		reports = slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return report == nil })
+		if len(reports) > 0 {
 			reports[0].Storage = n.createStorageReport()
 			reports[0].ProversWithoutJobs = n.dispatcher.Status().ListProversWithoutJobs()
 		}

@@ -69,7 +69,8 @@ func (w *world) checkPayments() error {
 			if isPaid[sent] {
 				return fmt.Errorf("duplicate: %+v is paid twice", sent)
 			}
-			switch isPaid[sent] = true; sent.kind {
+			isPaid[sent] = true
+			switch sent.kind {
 			case kindCapture:
 				if first, isCaptured := captures[sent.target]; isCaptured && first != sent.operationKey {
 					return fmt.Errorf("hold: %v is captured by %v and %v", sent.target, first, sent.operationKey)
@@ -80,7 +81,8 @@ func (w *world) checkPayments() error {
 			case kindEscrow:
 				escrows[sent.operationKey] += sent.amount
 			case kindPayout, kindReturn:
-				if escrows[sent.operationKey] -= sent.amount; escrows[sent.operationKey] < 0 {
+				escrows[sent.operationKey] -= sent.amount
+				if escrows[sent.operationKey] < 0 {
 					return fmt.Errorf("escrow: %v pays out more than its payer has paid", sent.operationKey)
 				}
 			default:

@@ -47,7 +47,8 @@ func (w *world) applyDebit(shard int, state *shardState, sent credit) error {
 	case sent.kind == kindRefund && !w.rules.forgetsRefunds:
 		state.refundable[refundedPayment{sent.target, sent.from}] -= sent.amount
 	case sent.kind >= kindPayout:
-		if debited = (accountID{shard, sent.from.asset, escrowIndex}); state.escrows[sent.operationKey] < sent.amount && !w.rules.paysWithoutEscrow {
+		debited = (accountID{shard, sent.from.asset, escrowIndex})
+		if state.escrows[sent.operationKey] < sent.amount && !w.rules.paysWithoutEscrow {
 			return errLostEscrow
 		}
 		if !w.rules.keepsEscrows {

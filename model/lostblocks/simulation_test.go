@@ -36,7 +36,8 @@ func (s *scenario) drawLegs(from accountID) (legs []leg) {
 func (s *scenario) drawOperation() operation {
 	from := accountID{s.IntN(shardCount), s.IntN(assetCount), s.IntN(openingAccountCount)}
 	next := operation{operationKey: operationKey{from, len(s.requests)}, legs: s.drawLegs(from), coordinator: (from.shard + 1 + s.IntN(shardCount-1)) % shardCount}
-	if next.kind = [...]operationKind{kindPayment, kindPayment, kindHold, kindEscrow, kindCreation}[s.IntN(5)]; next.kind == kindCreation || len(next.legs) == 0 {
+	next.kind = [...]operationKind{kindPayment, kindPayment, kindHold, kindEscrow, kindCreation}[s.IntN(5)]
+	if next.kind == kindCreation || len(next.legs) == 0 {
 		next.kind, next.legs = kindCreation, nil
 	}
 	if len(s.requests) == 0 || s.IntN(4) == 0 {
@@ -119,7 +120,8 @@ func TestRandomLossesKeepTheInvariants(t *testing.T) {
 	if seed, err := runSeeds(rules{}, counts); err != nil {
 		t.Fatalf("seed %d: %v", seed, err)
 	}
-	if t.Log(counts); len(counts) != 3 {
+	t.Log(counts)
+	if len(counts) != 3 {
 		t.Errorf("the scenarios have had %v, expected losses of one and of several shards, and refusals", counts)
 	}
 }
@@ -146,7 +148,8 @@ func TestEachVariantHasACounterexample(t *testing.T) {
 				t.Fatalf("%d seeds pass, expected a violation", *seedCount)
 			}
 			invariant, _, _ := strings.Cut(err.Error(), ":")
-			if t.Logf("seed %d: %v", seed, err); !strings.Contains(test.expected, invariant) {
+			t.Logf("seed %d: %v", seed, err)
+			if !strings.Contains(test.expected, invariant) {
 				t.Errorf("the violated invariant is %q, expected %q", invariant, test.expected)
 			}
 		})

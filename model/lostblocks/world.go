@@ -229,7 +229,8 @@ func (w *world) executeOperation(shard int, open *body, request operation) {
 	for _, paid := range legs {
 		sent := credit{request.operationKey, paid, request.kind, request.target}
 		state.balances[debited] -= paid.amount
-		if open.payments = append(open.payments, sent); paid.to.shard == shard {
+		open.payments = append(open.payments, sent)
+		if paid.to.shard == shard {
 			state.applyCredit(sent)
 		}
 	}

@@ -22,7 +22,8 @@ func TestFullInboxRefusesOnlyPaymentsToThatShard(t *testing.T) {
 		receipts, err := ledger.CreateTransfers(t.Context(), batch, client.SubmitOptions{ReturnRefusals: true})
 		harness.RequireNoError(t, err)
 		for _, receipt := range receipts {
-			if isRefused = receipt.Reason == "inbox_full"; receipt.Status == client.StatusFinal {
+			isRefused = receipt.Reason == "inbox_full"
+			if receipt.Status == client.StatusFinal {
 				finalCount++
 			}
 		}

@@ -28,7 +28,8 @@ func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 	for _, command := range [][]string{{"export"}, {"statement", "1"}, {"audit"}} {
 		for _, until := range []string{nextHour.Format(time.DateOnly), nextHour.Format(time.RFC3339)} {
 			result := cluster.RunCommand(t, append(command, "--until", until)...)
-			if result.RequireFailure(t, "has not passed"); result.Stdout != "" {
+			result.RequireFailure(t, "has not passed")
+			if result.Stdout != "" {
 				t.Errorf("%s --until %s printed %q", command, until, result.Stdout)
 			}
 		}
@@ -54,7 +55,8 @@ func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 	for _, until := range []string{"0001-01-01T00:00:00Z", "1970-01-01", createdAt.Add(-time.Microsecond).Format(microsecondLayout)} {
 		for _, command := range [][]string{{"export"}, {"statement", "1", "--summary"}, {"audit"}} {
 			result := cluster.RunCommand(t, append(command, "--until", until)...)
-			if result.RequireFailure(t, "before the genesis"); result.Stdout != "" {
+			result.RequireFailure(t, "before the genesis")
+			if result.Stdout != "" {
 				t.Errorf("%s --until %s printed %q", command, until, result.Stdout)
 			}
 		}
@@ -126,7 +128,8 @@ func TestOutputHasNoTerminalEscapeSequences(t *testing.T) {
 		}
 	}
 	result := harness.RunCommand(t, "bench", "merge", filepath.Join(t.TempDir(), reference))
-	if result.RequireFailure(t, `paid\u001b[2K`); strings.ContainsAny(result.Stderr, controlCharacters) {
+	result.RequireFailure(t, `paid\u001b[2K`)
+	if strings.ContainsAny(result.Stderr, controlCharacters) {
 		t.Errorf("the error is %q", result.Stderr)
 	}
 }

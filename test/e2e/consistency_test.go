@@ -91,7 +91,8 @@ func TestResentIDKeepsItsOutcomeAcrossRestart(t *testing.T) {
 	var expected []client.Receipt
 	for index, status := range []client.Status{client.StatusRejected, client.StatusFinal} {
 		receipts, err := cluster.NewClient(t).CreateTransfers(t.Context(), transfers[index:index+1], client.SubmitOptions{})
-		if expected = append(expected, receipts...); receipts[0].Status != status {
+		expected = append(expected, receipts...)
+		if receipts[0].Status != status {
 			t.Fatalf("got %s with error %v, expected %s", receipts[0], err, status)
 		}
 	}

@@ -168,7 +168,8 @@ func TestDashboardExplainsHoldsAndUnknownPayments(t *testing.T) {
 	// On a slow machine a hold can expire before it runs.
 	for lifetime := time.Second; ; lifetime *= 2 {
 		receipt, err := ledger.Transfer(t.Context(), client.NewHold(payer, payee, 70, time.Now().Add(lifetime)))
-		if hold = receipt; receipt.Status != client.StatusRejected {
+		hold = receipt
+		if receipt.Status != client.StatusRejected {
 			harness.RequireNoError(t, err)
 			break
 		}

@@ -81,7 +81,8 @@ func (e *executor) proposeCommand(command *wire.Command) (verdict error) {
 	results := make(chan error, 1)
 	harness.WaitUntil(e.t, func() error {
 		e.chain.Propose(command, func(err error) { results <- err })
-		if verdict = harness.ReceiveValue(e.t, results); errors.Is(verdict, orderingclient.ErrUnavailable) {
+		verdict = harness.ReceiveValue(e.t, results)
+		if errors.Is(verdict, orderingclient.ErrUnavailable) {
 			return verdict
 		}
 		e.chain.ReadIndex(func(_ block.Height, err error) { results <- err })

@@ -70,7 +70,8 @@ func TestStatementCommand(t *testing.T) {
 	var amounts []int64
 	for entry, err := range ledger.IterateEntries(t.Context(), &pollardv1.ListEntriesRequest{Account: shopper, Limit: 2}) {
 		harness.RequireNoError(t, err)
-		if amounts = append(amounts, entry.GetAmount()); len(amounts) == 1 {
+		amounts = append(amounts, entry.GetAmount())
+		if len(amounts) == 1 {
 			harness.RequireFinal(t, ledger, client.Transfer{ID: client.NewID(), From: shopper, To: merchant, Amount: 1})
 		}
 	}
@@ -118,7 +119,8 @@ func TestExportSpansWindowsAndResumes(t *testing.T) {
 	var lastID uint64
 	_, err := ledger.ExportAccounts(t.Context(), nil, func(accounts []client.Account) error {
 		for _, account := range accounts {
-			if lastID++; account.ID != lastID {
+			lastID++
+			if account.ID != lastID {
 				return fmt.Errorf("the export has account %d, expected %d", account.ID, lastID)
 			}
 		}
@@ -206,7 +208,8 @@ func TestFeedHasNoGapOrRepeatAcrossNodeFailures(t *testing.T) {
 	go func() {
 		request := &pollardv1.WatchTransfersRequest{FromHeight: new(uint64), IncludeRejected: true}
 		results <- ledger.WatchTransfers(ctx, request, func(response *pollardv1.WatchTransfersResponse) error {
-			if events = append(events, response.GetEvents()...); len(events) > 0 && events[len(events)-1].GetTransfer().GetId() == last.ID.String() {
+			events = append(events, response.GetEvents()...)
+			if len(events) > 0 && events[len(events)-1].GetTransfer().GetId() == last.ID.String() {
 				return errComplete
 			}
 			return nil

@@ -88,7 +88,8 @@ func TestEachCertificateCanDoOnlyItsOwnJob(t *testing.T) {
 				}
 			}
 		}
-		if completedRounds++; completedRounds < minRefusalRounds {
+		completedRounds++
+		if completedRounds < minRefusalRounds {
 			return fmt.Errorf("%d rounds are complete", completedRounds)
 		}
 		return nil

@@ -40,7 +40,8 @@ func TestStalledFeedReadersBlockNoPayment(t *testing.T) {
 				for _, event := range response.GetEvents() {
 					receivedIDs[index] = append(receivedIDs[index], event.GetTransfer().GetId())
 				}
-				if receivedBytes[index] += proto.Size(response); len(receivedIDs[index]) >= batchCount*batchSize {
+				receivedBytes[index] += proto.Size(response)
+				if len(receivedIDs[index]) >= batchCount*batchSize {
 					return errComplete
 				}
 				return nil
@@ -79,7 +80,8 @@ func TestStalledFeedReadersBlockNoPayment(t *testing.T) {
 	}
 	slices.Sort(expectedIDs)
 	for index, node := range nodes {
-		if slices.Sort(receivedIDs[index]); !slices.Equal(receivedIDs[index], expectedIDs) {
+		slices.Sort(receivedIDs[index])
+		if !slices.Equal(receivedIDs[index], expectedIDs) {
 			t.Errorf("the feed of %s has a gap or a repeat", node.Name)
 		}
 		if receivedBytes[index] < 2*streamWindowBytes {

@@ -147,7 +147,8 @@ func (c *testCluster) waitForEpochAfter(before *api.ShardStatus) (after *api.Sha
 	c.t.Helper()
 	observer := slices.DeleteFunc(c.listNames("node", before.Leader), func(name string) bool { return c.isDown[name] })[0]
 	c.waitUntil(func() error {
-		if after = c.getStatus(observer).Shards[before.Shard]; after.Epoch <= before.Epoch {
+		after = c.getStatus(observer).Shards[before.Shard]
+		if after.Epoch <= before.Epoch {
 			return fmt.Errorf("shard %d is still in epoch %d", before.Shard, before.Epoch)
 		}
 		return nil

@@ -78,8 +78,11 @@ func startCluster(t *testing.T, s scenario) *testCluster {
 			fields := c.addProcess(fmt.Sprint(role, "-", index+1), role == "node")
 			if role != "prover" {
 				fields["zone"] = fmt.Sprint("zone-", index%zoneCount)
-			} else if fields["workers"] = s.countWorkersPerProver(); s.hasPinnedProvers {
-				fields["shards"] = listPinnedShards(index)
+			} else {
+				fields["workers"] = s.countWorkersPerProver()
+				if s.hasPinnedProvers {
+					fields["shards"] = listPinnedShards(index)
+				}
 			}
 			topology[role+"s"] = append(topology[role+"s"], fields)
 		}
@@ -232,7 +235,8 @@ func (c *testCluster) waitUntil(check func() error) {
 // waitUntilSteady is waitUntil for a check that a stall of the machine can fail. With -idle-machine, it must then keep passing.
 func (c *testCluster) waitUntilSteady(check func() error) {
 	c.t.Helper()
-	if c.waitUntil(check); *isMachineIdle {
+	c.waitUntil(check)
+	if *isMachineIdle {
 		for range 3 {
 			harness.RequireNoError(c.t, check())
 		}

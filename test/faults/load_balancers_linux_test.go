@@ -134,7 +134,8 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 	address, plainClient := c.findFreeAddress(), c.newPlainClient()
 	defer plainClient.CloseIdleConnections()
 	startLoadBalancer(c, address, c.startFakeNodes(func(node string, writer http.ResponseWriter, request *http.Request) {
-		if time.Sleep(slowAnswerTime); node == "node-2" && request.URL.Path != "/healthz" {
+		time.Sleep(slowAnswerTime)
+		if node == "node-2" && request.URL.Path != "/healthz" {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})...)
@@ -279,7 +280,8 @@ func (c *testCluster) requireOneConnectionForABurst() {
 					return err
 				}
 				connections[index] = response.Header.Get("Node-Connection")
-				if response.Body.Close(); response.StatusCode != http.StatusOK {
+				response.Body.Close()
+				if response.StatusCode != http.StatusOK {
 					return fmt.Errorf("a lookup has status %d, expected 200", response.StatusCode)
 				}
 				return nil
@@ -287,7 +289,8 @@ func (c *testCluster) requireOneConnectionForABurst() {
 		}
 		return group.Wait()
 	})
-	if slices.Sort(connections); len(slices.Compact(connections)) > 1 {
+	slices.Sort(connections)
+	if len(slices.Compact(connections)) > 1 {
 		c.t.Fatalf("%d concurrent lookups of one client used the connections %q, expected one", callCount, connections)
 	}
 }
@@ -393,7 +396,8 @@ func postEmptyCall(plainClient *http.Client, address, target string) error {
 	if err != nil {
 		return err
 	}
-	if response.Body.Close(); response.StatusCode != http.StatusOK {
+	response.Body.Close()
+	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("the call %s has status %d, expected 200", target, response.StatusCode)
 	}
 	return nil
@@ -412,7 +416,8 @@ func (c *testCluster) payThroughLoadBalancer(address string, transferCount int) 
 			return err
 		}
 		answer, err := io.ReadAll(response.Body)
-		if response.Body.Close(); !bytes.Contains(answer, []byte("STATUS_FINAL")) {
+		response.Body.Close()
+		if !bytes.Contains(answer, []byte("STATUS_FINAL")) {
 			return fmt.Errorf("call %d has status %s, answer %q and error %v, expected STATUS_FINAL", index, response.Status, answer, err)
 		}
 	}

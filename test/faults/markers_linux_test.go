@@ -56,7 +56,8 @@ func (c *testCluster) acceptMarkersWithoutProvers(shards ...uint32) (markers []*
 		markers = nil
 		for _, shard := range shards {
 			receipt, err := c.submitMarker("node-1", shard, callTimeout)
-			if markers = append(markers, receipt); receipt.GetStatus() != api.Status_STATUS_ACCEPTED {
+			markers = append(markers, receipt)
+			if receipt.GetStatus() != api.Status_STATUS_ACCEPTED {
 				for _, name := range c.listNames("prover") {
 					c.GetProcess(name).Resume(c.t)
 				}
@@ -99,7 +100,8 @@ func (c *testCluster) waitUntilSettled(node string, marker *api.Receipt) (receip
 	c.t.Helper()
 	settled := []api.Status{api.Status_STATUS_FINAL, api.Status_STATUS_DROPPED, api.Status_STATUS_NOT_FOUND}
 	c.waitUntil(func() error {
-		if receipt = c.lookUpMarker(node, marker); !slices.Contains(settled, receipt.GetStatus()) {
+		receipt = c.lookUpMarker(node, marker)
+		if !slices.Contains(settled, receipt.GetStatus()) {
 			return fmt.Errorf("marker {%v} has receipt {%v}, expected one of %v", marker, receipt, settled)
 		}
 		return nil

@@ -124,7 +124,8 @@ func TestCheckerDetectsWrongResponses(t *testing.T) {
 	for _, m := range mutations {
 		record := *c.workload.Stop()
 		var isChanged bool
-		if record.Calls, isChanged = m.mutateCalls(record.Calls); !isChanged {
+		record.Calls, isChanged = m.mutateCalls(record.Calls)
+		if !isChanged {
 			t.Errorf("the record has no response to which %s applies", m.name)
 		} else if verdict := history.Check(&record); len(verdict.Violations[m.rule]) == 0 {
 			t.Errorf("%s: no violation of rule %s:\n%v", m.name, m.rule, verdict)

@@ -109,7 +109,8 @@ func (c *testCluster) spendUnseenCredit() error {
 	credit, debit := c.workload.NewProbeTransfer(0, 1), c.workload.NewProbeTransfer(1, before.Accounts[1].Balance+1)
 	accepted, _ := c.workload.SubmitTransfer(ctx, c.getNodeIndex(sender), api.Wait_WAIT_ACCEPTED, credit)
 	err = c.blockAtStage(stageEntry, accepted, c.listNames("orderer"), []string{lagging})
-	if c.orderTransfer(sender, credit); err != nil {
+	c.orderTransfer(sender, credit)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, faultDuration)
@@ -187,7 +188,8 @@ func delayDeposedLeader(c *testCluster) {
 			isDelivered := len(c.trace.listReceivers(newMarkerStage(stageProposal, marker))) > 0
 			c.lookUpMarker(others[0], marker)
 			c.workload.LookUpPending(c.t.Context(), observer)
-			if c.healCluster(); outcome.Status == api.Status_STATUS_FINAL || !isDelivered {
+			c.healCluster()
+			if outcome.Status == api.Status_STATUS_FINAL || !isDelivered {
 				return fmt.Errorf("a marker has outcome {%v}, and the delivery of its header is %t; expected a drop and then a delivery", outcome, isDelivered)
 			}
 			return nil

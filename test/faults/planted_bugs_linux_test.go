@@ -34,7 +34,7 @@ var plantedBugs = []plantedBug{
 			// Without this edit the body is gone, so the shard stops instead of answering wrongly.
 			{"shard/store/saved.go", "isExcluded(saved.epoch, saved.number) ||", ""},
 			// Without this edit the new leader stops its node at the unexpected block.
-			{"shard/replica/tenure.go", "t.standby.commitRate +=", "if entry.Header.Epoch < t.env.getStatus().Epoch { t.resign() }; t.standby.commitRate +="},
+			{"shard/replica/leadership.go", "t.standby.commitRate +=", "if entry.Header.Epoch < t.env.getStatus().Epoch { t.resign() }; t.standby.commitRate +="},
 		},
 		scenario: "DelayDeposedLeader", expected: "violations of rule acceptance", flags: stallFlags,
 	},
@@ -148,7 +148,7 @@ func TestPlantedBugs(t *testing.T) {
 			runIfSelected(t, false)
 			harness.WaitForCapacity(t, scenario{}.countProcesses())
 			command := exec.CommandContext(t.Context(), os.Args[0], append([]string{"-all", "-test.run=^TestScenarios$/^" + bug.scenario + "$"}, bug.flags...)...)
-			command.Env = append(os.Environ(), harness.BinaryVariable+"="+buildWithBug(t, bug))
+			command.Env = append(os.Environ(), harness.BinaryVariable+"="+harness.BuildWithEdits(t, bug.listEdits()))
 			output, err := command.CombinedOutput()
 			evidence := regexp.MustCompile(".*(" + bug.expected + ").*").Find(output)
 			if err == nil || evidence == nil {
@@ -159,11 +159,16 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
-// buildWithBug returns the path of a pollard binary with the bug. The source tree is not changed.
-func buildWithBug(t *testing.T, bug plantedBug) string {
+func TestPlantedBugEditsMatchTheSource(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) { harness.RequireEditsMatch(t, bug.listEdits()) })
+	}
+}
+
+func (bug plantedBug) listEdits() []harness.Edit {
 	var edits []harness.Edit
 	for _, change := range bug.edits {
 		edits = append(edits, harness.Edit{File: change.file, Search: change.search, Replacement: change.replacement})
 	}
-	return harness.BuildWithEdits(t, edits)
+	return edits
 }

@@ -108,7 +108,8 @@ func TestScenarios(t *testing.T) {
 			s.injectFaults(c)
 			c.healCluster()
 			c.requireTimelyOutcomes()
-			if c.finishWorkload(); s.hasLocation {
+			c.finishWorkload()
+			if s.hasLocation {
 				c.requireRestorable()
 			}
 		})

@@ -111,7 +111,8 @@ func (d *slowDisk) serveNotifications(ctx context.Context, listener int) {
 	var calls []suspendedCall
 	for ctx.Err() == nil {
 		descriptors := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-		if _, _ = unix.Poll(descriptors, int(linkPollInterval.Milliseconds())); descriptors[0].Revents&unix.POLLIN != 0 {
+		_, _ = unix.Poll(descriptors, int(linkPollInterval.Milliseconds()))
+		if descriptors[0].Revents&unix.POLLIN != 0 {
 			var notification seccompNotification
 			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&notification))); errno == 0 {
 				calls = append(calls, suspendedCall{notification.id, time.Now()})

@@ -100,7 +100,8 @@ func (t *blockTrace) recordMessage(message proto.Message) []blockStage {
 	keys := t.listBlocks(message)
 	for _, key := range keys {
 		if _, isSeen := t.receivers[key]; !isSeen {
-			if t.receivers[key] = nil; t.triggers[key] != nil {
+			t.receivers[key] = nil
+			if t.triggers[key] != nil {
 				t.triggers[key]()
 			}
 		}

@@ -73,7 +73,8 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	if temporaryDirectory, err = os.MkdirTemp("", "pollard-test-"); err != nil {
 		return 0, err
 	}
-	if exitCode = m.Run(); sharedCluster != nil {
+	exitCode = m.Run()
+	if sharedCluster != nil {
 		if err = sharedCluster.destroy(); err != nil || exitCode != 0 {
 			fmt.Print(sharedCluster.formatLogs())
 		}

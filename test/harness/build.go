@@ -53,6 +53,13 @@ func BuildPackageWithEdits(t testing.TB, packagePath string, edits []Edit) strin
 	return buildPackage(t, packagePath, append(listProofEdits(false), edits...))
 }
 
+// RequireEditsMatch fails unless each edit's Search occurs once in today's source. It compiles nothing.
+func RequireEditsMatch(t testing.TB, edits []Edit) {
+	t.Helper()
+	_, err := writeOverlay(GetModuleRoot(t), t.TempDir(), edits)
+	RequireNoError(t, err)
+}
+
 // BuildUnedited returns the path of the binary that users build, which calibrates its proofs.
 func BuildUnedited(t testing.TB) string {
 	t.Helper()

@@ -22,7 +22,8 @@ func startChild(command *exec.Cmd, prepareThread func() error) (exited <-chan er
 		if err == nil {
 			err = command.Start()
 		}
-		if startErrors <- err; err == nil {
+		startErrors <- err
+		if err == nil {
 			waitErrors <- command.Wait()
 		}
 	}()

@@ -132,7 +132,8 @@ func GetShared(t testing.TB) *Cluster {
 		sharedCluster.addToReport(t)
 		sharedCluster.Reopen(t, append(Options{}.listArguments(), reserveBasePort(t))...)
 	})
-	if sharedCluster.addToReport(t); sharedCluster.Genesis == nil {
+	sharedCluster.addToReport(t)
+	if sharedCluster.Genesis == nil {
 		t.Fatal("the shared cluster did not start")
 	}
 	return sharedCluster

@@ -28,7 +28,8 @@ func TestOnePackageAtATimeHoldsACore(t *testing.T) {
 		}
 		locked <- err
 	}()
-	if time.Sleep(100 * time.Millisecond); len(locked) > 0 {
+	time.Sleep(100 * time.Millisecond)
+	if len(locked) > 0 {
 		t.Fatal("two packages held core 2")
 	}
 	unlock()

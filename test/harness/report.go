@@ -68,7 +68,8 @@ func LogStep(t testing.TB, words ...any) {
 	t.Helper()
 	current, isNew := step{time.Now(), strings.TrimSpace(fmt.Sprintln(words...))}, false
 	updateReport(t, func(report *testReport) {
-		if isNew = len(report.steps) == 0 || report.steps[len(report.steps)-1].text != current.text; isNew {
+		isNew = len(report.steps) == 0 || report.steps[len(report.steps)-1].text != current.text
+		if isNew {
 			report.steps = append(report.steps, current)
 		}
 	})

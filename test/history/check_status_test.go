@@ -21,7 +21,8 @@ func TestBacklogCapRisesOnlyAfterASlowRead(t *testing.T) {
 				{End: test.readTime, Request: Message{&api.GetAccountsRequest{}}},
 				newStatusCall(test.normalBacklogTime, 1), newStatusCall(time.Minute, blockCount),
 			}}}
-			if c.checkStatuses(); len(c.Violations[RuleBacklog]) != int(blockCount-test.limit) {
+			c.checkStatuses()
+			if len(c.Violations[RuleBacklog]) != int(blockCount-test.limit) {
 				t.Errorf("%d blocks in case %+v give the violations %v", blockCount, test, c.Violations)
 			}
 		}

@@ -43,7 +43,8 @@ func (m *model) addDailyDebit(v *accountVersion, request *api.Transfer, event *a
 			v.dailyDebits = min(v.lateDebits, previous)
 		}
 	}
-	if v.dailyDebits += request.Amount; orderingDay > day {
+	v.dailyDebits += request.Amount
+	if orderingDay > day {
 		if v.lateDay != orderingDay {
 			v.lateDay, v.lateDebits = orderingDay, 0
 		}

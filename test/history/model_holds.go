@@ -104,7 +104,8 @@ func (m *model) changeHold(event *api.TransferEvent, requestedAmount uint64) (er
 		remainder = transfer.Amount
 	case transfer.Kind == api.Kind_KIND_CAPTURE:
 		m.moveMoney(event)
-		if uncaptured -= min(transfer.Amount, reserved); transfer.GetKeepOpen() {
+		uncaptured -= min(transfer.Amount, reserved)
+		if transfer.GetKeepOpen() {
 			remainder = uncaptured
 		}
 	}

@@ -110,7 +110,8 @@ func (c *checker) addBatch(call *Call) (batch []*submission) {
 		case interface{ GetChanges() []*api.FreezeChange }:
 			s.freezeCause = changes.GetChanges()[index].Cause
 		}
-		if group = append(group, s); !request.Linked {
+		group = append(group, s)
+		if !request.Linked {
 			for position := 0; position < len(group) && len(group) > 1; position++ {
 				group[position].group = group
 			}

@@ -53,7 +53,8 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 					unsettled, err = append(unsettled, page[index]), fmt.Errorf("receipt {%v} is not settled", receipt)
 				}
 			}
-			if unsettled = unsettled[len(page):]; err != nil {
+			unsettled = unsettled[len(page):]
+			if err != nil {
 				return err
 			}
 		}

@@ -82,7 +82,8 @@ func (w *Workload) drawBatch() (batch []*api.Transfer) {
 			transfer = drawElement(w.sent)
 			w.mutex.Unlock()
 		}
-		if batch = append(batch, transfer); rand.IntN(25) == 0 {
+		batch = append(batch, transfer)
+		if rand.IntN(25) == 0 {
 			batch = append(batch, w.drawGroup().members...)
 		}
 	}
@@ -192,7 +193,8 @@ func (w *Workload) observeReceipts(transfers []*api.Transfer, receipts []*api.Re
 		// An account's change is known by its key only, and a linked transfer cannot be resent alone.
 		_, isOpen := w.createdAt[key]
 		if isPending(receipt.Status) && receipt.Epoch > epoch {
-			if epoch = receipt.Epoch; isOpen {
+			epoch = receipt.Epoch
+			if isOpen {
 				w.pending = append(w.pending, transfer)
 			}
 		} else if receipt.Status == api.Status_STATUS_DROPPED && isOpen {

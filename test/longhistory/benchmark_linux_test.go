@@ -74,7 +74,8 @@ func measureHistory(b *testing.B, chosen settings) {
 		}
 		tenth := max(1, snapshotCount/10)
 		if remaining := (tenth - snapshot%tenth) % tenth; remaining < usageSnapshots {
-			if usages = append(usages, l.measureUsage()); remaining == 0 {
+			usages = append(usages, l.measureUsage())
+			if remaining == 0 {
 				fmt.Printf("%d transfers, per replica: %s\n", l.transferCount, formatUsage(usages))
 				usages = nil
 			}
@@ -142,7 +143,8 @@ func (l *ledger) measureColdReads(samples []sample) {
 		}
 		answer, err := l.answerQuery(l.b.Context(), height, next.request)
 		times[next.kind] = append(times[next.kind], time.Since(start))
-		if requireNoError(l.b, err); !proto.Equal(answer, next.expected) || proto.Size(answer) == 0 {
+		requireNoError(l.b, err)
+		if !proto.Equal(answer, next.expected) || proto.Size(answer) == 0 {
 			l.b.Fatalf("the cold answer to %v is %v, expected %v", next.request, answer, next.expected)
 		}
 	}

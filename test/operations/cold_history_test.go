@@ -53,7 +53,8 @@ func (l *backedUpLedger) readHistory(t *testing.T, height uint64, at time.Time) 
 		"ListRawBlocks":       fmt.Sprintf(`{"fromHeight": 1, "limit": %d}`, height),
 	} {
 		status, body := harness.PostJSON(t, l.ClientConfig.Endpoints[0], l.ClientConfig.Token, method, request)
-		if outputs[method] = body; status != 200 {
+		outputs[method] = body
+		if status != 200 {
 			t.Fatalf("%s %s gives %s", method, request, body)
 		}
 	}
@@ -79,7 +80,8 @@ func checkColdHistory(t *testing.T, location string) {
 		payment := l.transfers[4]
 		refund := client.Transfer{ID: client.NewID(), Kind: client.KindRefund, From: payment.To, To: payment.From, Amount: 10, PaymentID: payment.ID}
 		receipts, err := l.NewClient(t).CreateTransfers(t.Context(), []client.Transfer{refund}, client.SubmitOptions{})
-		if refundedCount++; err != nil || receipts[0].Status != client.StatusFinal {
+		refundedCount++
+		if err != nil || receipts[0].Status != client.StatusFinal {
 			t.Fatalf("%s, refund %d has the receipts %v and error %v", stage, refundedCount, receipts, err)
 		}
 	}

@@ -192,7 +192,8 @@ func BenchmarkUploadBacklog(b *testing.B) {
 		} else {
 			last, err = last.Refresh(b.Context())
 		}
-		if harness.RequireNoError(b, err); first == nil && last.Height > 0 {
+		harness.RequireNoError(b, err)
+		if first == nil && last.Height > 0 {
 			first, firstTime = last, time.Now()
 		}
 	}

@@ -44,7 +44,8 @@ func TestCommandsWorkAndMetricsStayPrivateBehindAnHTTP1Proxy(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := proxy.Client().Do(request)
 		harness.RequireNoError(t, err)
-		if _ = response.Body.Close(); response.StatusCode != expected {
+		_ = response.Body.Close()
+		if response.StatusCode != expected {
 			t.Errorf("/metrics has status %d, expected %d", response.StatusCode, expected)
 		}
 	}

@@ -53,7 +53,8 @@ func waitForLossEvent(t *testing.T, ledger *client.Client, fromHeight uint64) (l
 	errFound := errors.New("the event is found")
 	err := ledger.WatchTransfers(t.Context(), &pollardv1.WatchTransfersRequest{FromHeight: &fromHeight}, func(response *pollardv1.WatchTransfersResponse) error {
 		for index, event := range response.GetEvents() {
-			if loss = event.GetLoss(); event.GetTransfer().GetKind() == client.KindLostBlocks {
+			loss = event.GetLoss()
+			if event.GetTransfer().GetKind() == client.KindLostBlocks {
 				if index > 0 {
 					t.Errorf("the loss follows %d events in its response, which a consumer that stops at the loss would miss", index)
 				}

@@ -40,7 +40,8 @@ func (g *generator) addTransferFields(operation *block.Operation) {
 	}
 	switch operation.Kind {
 	case block.KindTransfer:
-		if details.UpTo = g.DrawBool(0.12); details.UpTo {
+		details.UpTo = g.DrawBool(0.12)
+		if details.UpTo {
 			operation.Amount = drawElement(g.Scheduler, operation.Amount, initialBalance, 2*initialBalance)
 		}
 	case block.KindCapture:

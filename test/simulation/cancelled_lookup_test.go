@@ -32,7 +32,8 @@ func TestReplicaAbandonsACancelledLookup(t *testing.T) {
 		transfer := s.newTransfer(2, 4)
 		lookups := slices.Repeat([]receipt.Lookup{{Key: transfer.Key()}}, 8192)
 		s.nodes[2].node.Lookup(lookups, query.Options{Timeout: time.Minute, Context: ctx}, func([]receipt.Receipt) {})
-		if s.runFor(50 * time.Millisecond); isCancelled {
+		s.runFor(50 * time.Millisecond)
+		if isCancelled {
 			cancel()
 		}
 		s.runFor(50 * time.Millisecond)
@@ -40,7 +41,8 @@ func TestReplicaAbandonsACancelledLookup(t *testing.T) {
 		for _, m := range s.orderers {
 			m.process.Resume()
 		}
-		if s.runFor(3 * time.Second); (replyCount == 0) != isCancelled {
+		s.runFor(3 * time.Second)
+		if (replyCount == 0) != isCancelled {
 			t.Errorf("the replicas sent %d replies if isCancelled is %t", replyCount, isCancelled)
 		}
 	}

@@ -56,7 +56,8 @@ func (s *simulation) checkLedgerTime(sender string, now block.Timestamp) {
 	lostCount := 0
 	for _, m := range s.orderers {
 		if m.hasLostTime {
-			if lostCount++; m.name == sender || lostCount > ordererCount/2 {
+			lostCount++
+			if m.name == sender || lostCount > ordererCount/2 {
 				return
 			}
 		}
@@ -84,7 +85,8 @@ func (s *simulation) newCapture(hold *block.Operation) *block.Operation {
 
 func (s *simulation) submitAndWait(operation *block.Operation) (answer receipt.Receipt) {
 	submitted := s.submitBatch(s.nodes[0], []*block.Operation{operation}, receipt.Options{Timeout: progressTimeout, Admin: true})[0]
-	if s.runUntil(progressTimeout, func() bool { return submitted.isFinished }); submitted.isFinished {
+	s.runUntil(progressTimeout, func() bool { return submitted.isFinished })
+	if submitted.isFinished {
 		answer = submitted.receipts[0].Receipt
 	}
 	return answer

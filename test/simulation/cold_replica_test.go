@@ -19,7 +19,8 @@ func TestCopyWaitsForDiskSpace(t *testing.T) {
 		s.nodes[2].disk = s.NewDisk()
 		s.nodes[2].disk.IsLow = true
 		restart()
-		if s.runFor(5 * time.Second); s.coverage["installing a peer's store"] > 0 || s.coverage["postponed the copy of a peer's store"] == 0 {
+		s.runFor(5 * time.Second)
+		if s.coverage["installing a peer's store"] > 0 || s.coverage["postponed the copy of a peer's store"] == 0 {
 			s.failf("a node without free space has reached the paths %v", s.coverage)
 		}
 		s.nodes[2].disk.IsLow = false
@@ -58,7 +59,8 @@ func TestOutageFailsOnlyColdKeys(t *testing.T) {
 	requireStatuses := func(expected ...receipt.Status) {
 		var receipts []receipt.Receipt
 		s.nodes[2].node.Lookup([]receipt.Lookup{{Key: old.Key()}, {Key: recent.Key()}}, query.Options{Timeout: time.Second}, func(received []receipt.Receipt) { receipts = received })
-		if s.runFor(2 * time.Second); len(receipts) != 2 || receipts[0].Status != expected[0] || receipts[1].Status != expected[1] {
+		s.runFor(2 * time.Second)
+		if len(receipts) != 2 || receipts[0].Status != expected[0] || receipts[1].Status != expected[1] {
 			t.Fatalf("the receipts are %+v, expected %v", receipts, expected)
 		}
 	}

@@ -31,7 +31,8 @@ func TestRestartedClusterUploadsPastTwoDamagedManifests(t *testing.T) {
 		s.crash(s.nodes...)()
 		s.runFor(15 * time.Second)
 		head := s.openLocation()
-		if s.observeNodes(); head.Number <= damaged.Number || head.Height < damaged.Height || s.config.GetHistory().GetIsFenced() {
+		s.observeNodes()
+		if head.Number <= damaged.Number || head.Height < damaged.Height || s.config.GetHistory().GetIsFenced() {
 			s.failf("the history is %v, expected no fencing and a successor of manifest %d of height %d", s.config.GetHistory(), damaged.Number, damaged.Height)
 		}
 	}, func(p *parameters) { p.localRetention = time.Hour })

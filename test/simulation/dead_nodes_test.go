@@ -53,7 +53,8 @@ func (s *simulation) setDeadNodeTimeout(timeout time.Duration) {
 // waitForPlacements polls isReached with the newest configuration.
 func (s *simulation) waitForPlacements(expected string, isReached func() bool) {
 	s.waitUntilResolved(func() string {
-		if s.observeNodes(); !isReached() {
+		s.observeNodes()
+		if !isReached() {
 			return "expected " + expected
 		}
 		return ""
@@ -78,7 +79,8 @@ func (s *simulation) requirePlacementsKept() {
 	s.observeNodes()
 	before := &wire.Config{Placements: s.config.GetPlacements()}
 	s.runFor(3 * deadnodes.MinTimeout)
-	if s.observeNodes(); !proto.Equal(before, &wire.Config{Placements: s.config.GetPlacements()}) {
+	s.observeNodes()
+	if !proto.Equal(before, &wire.Config{Placements: s.config.GetPlacements()}) {
 		s.failf("the placements have changed from %v to %v, expected no move", before.GetPlacements(), s.config.GetPlacements())
 	}
 }
@@ -199,7 +201,8 @@ func TestRepairWaitsForTheTipAndIsCancelledWhenTheMajorityReturns(t *testing.T) 
 		heal()
 		s.waitForPlacements("a repair of shard 0", func() bool { return len(s.config.GetPlacements()[0].GetRepairReplicas()) > 0 })
 		s.runFor(5 * time.Second)
-		if s.observeNodes(); !slices.Equal(s.config.GetPlacements()[0].GetReplicas(), expected.GetReplicas()) {
+		s.observeNodes()
+		if !slices.Equal(s.config.GetPlacements()[0].GetReplicas(), expected.GetReplicas()) {
 			s.failf("shard 0 has the placement %v, expected the replicas with its newest block to stay", s.config.GetPlacements()[0])
 		}
 		restart()

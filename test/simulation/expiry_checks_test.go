@@ -29,7 +29,8 @@ func TestExpiryWaitsForLostShardObjects(t *testing.T) {
 				}
 				s.runFor(500 * time.Millisecond) // A proposal may be in flight.
 				coldHeight := s.getColdHeight()
-				if s.runFor(retention / 2); s.getColdHeight() > coldHeight {
+				s.runFor(retention / 2)
+				if s.getColdHeight() > coldHeight {
 					s.failf("the cold height is %d without the %s, expected %d", s.getColdHeight(), name, coldHeight)
 				}
 				for _, undo := range undoFunctions {
@@ -71,7 +72,8 @@ func TestExpiryWaitsForDamagedObjects(t *testing.T) {
 					_ = s.location.WriteObject(t.Context(), name, test.damageContent(content))
 				}
 				s.requestExpiry(s.config.GetHistory().GetSnapshot().GetHeight())
-				if s.runFor(5 * time.Second); s.getColdHeight() > 1 {
+				s.runFor(5 * time.Second)
+				if s.getColdHeight() > 1 {
 					s.failf("height %d has expired although %d objects are damaged", s.getColdHeight(), len(names))
 				}
 				for _, undo := range undoFunctions {

@@ -139,14 +139,16 @@ func (s *simulation) drainNode(m *machine) func() {
 func (s *simulation) interruptDisk(m *machine, isCrash bool) func() {
 	disk, remaining := m.disk, s.Random.IntN(drawElement(s.Scheduler, 10, 100))
 	disk.BeforeWrite = func(operation errorfs.Op) error {
-		if remaining--; remaining != -1 {
+		remaining--
+		if remaining != -1 {
 			return nil
 		}
 		if s.DrawBool(0.5) {
 			remaining = s.Random.IntN(40)
 		}
 		s.logger.Debug("interrupted a disk operation", "process", m.name, "kind", operation.Kind, "path", operation.Path)
-		if m.mayFail = true; isCrash {
+		m.mayFail = true
+		if isCrash {
 			s.crash(m)()
 		}
 		return syscall.EIO

@@ -150,7 +150,8 @@ func (s *simulation) replaceMachines(machines ...*machine) {
 func (s *simulation) requireOrderingStopped() {
 	s.runFor(time.Second)
 	height := s.observeNodes()
-	if s.runFor(4 * time.Second); s.observeNodes() != height {
+	s.runFor(4 * time.Second)
+	if s.observeNodes() != height {
 		s.failf("the chain has continued from height %d to %d, expected it to wait for the lost processes", height, s.observeNodes())
 	}
 }
@@ -202,7 +203,8 @@ func TestRecoveryAfterTheLossOfARegionAndARestart(t *testing.T) {
 
 				startTime := s.Now()
 				s.recoverCluster(region...)
-				if s.requireFinality(nodes[0], s.listShards()); s.Now()-startTime > maxResumeTime {
+				s.requireFinality(nodes[0], s.listShards())
+				if s.Now()-startTime > maxResumeTime {
 					s.failf("payments resumed after %v, expected at most %v", s.Now()-startTime, maxResumeTime)
 				}
 				s.requireNewGeneration(0, nodes[0])
@@ -251,7 +253,8 @@ func TestRecoveryAfterTheLossOfThreeOrderersAndARestartOfANode(t *testing.T) {
 			s.recoverCluster(lost...)
 			s.requireRecovery()
 			s.requireNewGeneration(previous, s.nodes[0])
-			if s.observeNodes(); slices.ContainsFunc(lost, func(m *machine) bool { return chain.GetEnrollmentID(s.config, m.name) != m.enrollmentID }) {
+			s.observeNodes()
+			if slices.ContainsFunc(lost, func(m *machine) bool { return chain.GetEnrollmentID(s.config, m.name) != m.enrollmentID }) {
 				s.failf("the orderers are %v, expected the replacements to be registered", s.config.GetOrderers())
 			}
 		}
@@ -308,7 +311,8 @@ func TestConcurrentRecoveriesEnd(t *testing.T) {
 		s.network.DuplicateProbability, s.network.DelayProbability = 0, 0
 		s.requireRecovery()
 		s.requireNewGeneration(0, s.nodes[0])
-		if s.observeNodes(); slices.ContainsFunc(lost, func(m *machine) bool {
+		s.observeNodes()
+		if slices.ContainsFunc(lost, func(m *machine) bool {
 			return chain.IsLost(s.config, m.name) || chain.GetEnrollmentID(s.config, m.name) != m.enrollmentID
 		}) {
 			s.failf("the orderers are %v, expected the replacements to be registered", s.config.GetOrderers())
@@ -449,7 +453,8 @@ func TestOneCommandRepairsAShardThatHasLostItsMajority(t *testing.T) {
 		s.recoverCluster(lost...)
 		s.waitUntilEmptied(lost...)
 		gateway := excludeMachines(s.nodes, lost)[0]
-		if s.requireFinality(gateway, s.listShards()); gateway.node.Ordering().View().Generation() != 0 {
+		s.requireFinality(gateway, s.listShards())
+		if gateway.node.Ordering().View().Generation() != 0 {
 			s.failf("the chain has generation %d, expected 0 since it had a leader", gateway.node.Ordering().View().Generation())
 		}
 		s.replaceMachines(lost...)

@@ -35,7 +35,8 @@ func TestIdleShardReturnsAfterItsLastBlockHasExpired(t *testing.T) {
 			s.requireLastReceipts(other, receipt.StatusFinal, receipt.RefusalNone)
 			s.runFor(2 * time.Second)
 			s.waitUntilResolved(func() string {
-				if s.observeNodes(); s.config.GetHistory().GetSnapshot().GetHeight() < uint64(other[0].Height) {
+				s.observeNodes()
+				if s.config.GetHistory().GetSnapshot().GetHeight() < uint64(other[0].Height) {
 					return "no snapshot covers the last blocks"
 				}
 				return ""
@@ -53,7 +54,8 @@ func TestIdleShardReturnsAfterItsLastBlockHasExpired(t *testing.T) {
 
 			s.setLocationFaults(locationFaults{}, replicas...)
 			resent := s.startSubmission(receipt.WaitFinal, last)
-			if s.requireLastReceipts(resent, receipt.StatusFinal, receipt.RefusalNone); resent[0].Height != updates[0].Height {
+			s.requireLastReceipts(resent, receipt.StatusFinal, receipt.RefusalNone)
+			if resent[0].Height != updates[0].Height {
 				t.Errorf("the resend has height %d, expected %d", resent[0].Height, updates[0].Height)
 			}
 		})

@@ -24,7 +24,8 @@ func (s *simulation) waitForIdleLocation() *location.Head {
 
 func (s *simulation) waitForHistory(expected string, isReached func(*wire.HistoryConfig) bool) {
 	s.waitUntilResolved(func() string {
-		if s.observeNodes(); !isReached(s.config.GetHistory()) {
+		s.observeNodes()
+		if !isReached(s.config.GetHistory()) {
 			return fmt.Sprintf("the history is %v, expected %s", s.config.GetHistory(), expected)
 		}
 		return ""
@@ -61,7 +62,8 @@ func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
 				undo := s.deleteObjects(prefix)
 				s.runFor(500 * time.Millisecond) // A proposal may be in flight.
 				coldHeight := s.getColdHeight()
-				if s.runFor(retention); s.getColdHeight() != coldHeight || uint64(coldHeight) == s.config.GetHistory().GetSnapshot().GetHeight() {
+				s.runFor(retention)
+				if s.getColdHeight() != coldHeight || uint64(coldHeight) == s.config.GetHistory().GetSnapshot().GetHeight() {
 					s.failf("the history is %v, expected the cold height to stay at %d, below the snapshot", s.config.GetHistory(), coldHeight)
 				}
 				undo()
@@ -78,7 +80,8 @@ func TestIdleClusterReportsAnEmptiedLocation(t *testing.T) {
 		s.waitForIdleLocation()
 		previousCount := s.coverage[message]
 		defer s.deleteObjects("")()
-		if s.runFor(5 * time.Second); s.coverage[message] < previousCount+len(s.nodes) {
+		s.runFor(5 * time.Second)
+		if s.coverage[message] < previousCount+len(s.nodes) {
 			s.failf("%d nodes have reported %d failures, expected one each", len(s.nodes), s.coverage[message]-previousCount)
 		}
 	})
@@ -96,7 +99,8 @@ func TestRestartedClusterUploadsPastADamagedManifest(t *testing.T) {
 		damaged := s.waitForIdleLocation()
 		s.truncateNewestManifest()
 		s.crash(s.nodes...)()
-		if s.runFor(15 * time.Second); s.openLocation().Number <= damaged.Number || s.openLocation().Height < damaged.Height {
+		s.runFor(15 * time.Second)
+		if s.openLocation().Number <= damaged.Number || s.openLocation().Height < damaged.Height {
 			s.failf("manifest %d of height %d has no successor", damaged.Number, damaged.Height)
 		}
 	}, func(p *parameters) { p.localRetention = time.Hour })
@@ -136,12 +140,14 @@ func TestIdleClusterSupersedesADamagedManifest(t *testing.T) {
 				s.truncateNewestManifest()
 				s.runFor(5 * time.Second)
 				head := s.openLocation()
-				if s.observeNodes(); head.Number <= damaged.Number || head.ChainHash != damaged.ChainHash || s.config.GetHistory().GetIsFenced() {
+				s.observeNodes()
+				if head.Number <= damaged.Number || head.ChainHash != damaged.ChainHash || s.config.GetHistory().GetIsFenced() {
 					s.failf("the history is %v at manifest %d, expected no fencing and a successor of manifest %d with its blocks",
 						s.config.GetHistory(), head.Number, damaged.Number)
 				}
 			}, func(p *parameters) {
-				if p.localRetention = time.Hour; isProbed {
+				p.localRetention = time.Hour
+				if isProbed {
 					p.activeVersion = version.V4
 				}
 			})

@@ -40,7 +40,8 @@ func TestUploadRewindsWithoutTheVerifiedManifest(t *testing.T) {
 		var head *location.Head
 		s.waitUntilResolved(func() string {
 			s.observeNodes()
-			if head = s.openLocation(); uint64(head.Height) <= s.config.GetHistory().GetVerifiedHeight() || head.PendingSnapshot != "" {
+			head = s.openLocation()
+			if uint64(head.Height) <= s.config.GetHistory().GetVerifiedHeight() || head.PendingSnapshot != "" {
 				return fmt.Sprintf("manifest %d has a pending snapshot or no unverified chunk", head.Number)
 			}
 			return ""
@@ -68,7 +69,8 @@ func TestPendingSnapshotOfAForgottenPredecessorIsDropped(t *testing.T) {
 				pending, err := head.WriteSnapshot(context.Background(), &wire.HistorySnapshot{Height: uint64(head.Height), Previous: "snapshots/forgotten"})
 				if err == nil {
 					_, err = head.Amend(context.Background(), func(next *location.Manifest) {
-						if next.PendingSnapshot, next.Settings.ConfigVersion = pending, 0; isPredecessorListed {
+						next.PendingSnapshot, next.Settings.ConfigVersion = pending, 0
+						if isPredecessorListed {
 							next.Snapshot = "snapshots/forgotten"
 						}
 					})

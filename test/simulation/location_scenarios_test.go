@@ -125,7 +125,8 @@ func TestNothingExpiresIfEachHostHasItsOwnDirectory(t *testing.T) {
 		s.runFor(20 * time.Second)
 		s.crash(s.nodes[0])()
 		s.runFor(20 * time.Second)
-		if s.observeNodes(); s.config.GetHistory().GetVerifiedManifest() != 0 || len(s.hostDirectories) < 2 {
+		s.observeNodes()
+		if s.config.GetHistory().GetVerifiedManifest() != 0 || len(s.hostDirectories) < 2 {
 			s.failf("the history is %v with %d directories, expected no read-back", s.config.GetHistory(), len(s.hostDirectories))
 		}
 		s.hasLocation = false

@@ -54,7 +54,8 @@ func (s *simulation) waitForSeal() (height block.Height) {
 		}
 		return false
 	})
-	if s.observeNodes(); !chain.IsSealed(s.config) {
+	s.observeNodes()
+	if !chain.IsSealed(s.config) {
 		s.failf("the chain is not sealed%s", s.describeCluster())
 	}
 	return height
@@ -62,7 +63,8 @@ func (s *simulation) waitForSeal() (height block.Height) {
 
 // requireHeight requires that the chain has height after duration.
 func (s *simulation) requireHeight(height block.Height, duration time.Duration) {
-	if s.runFor(duration); s.observeNodes() != height {
+	s.runFor(duration)
+	if s.observeNodes() != height {
 		s.failf("the chain has height %d, expected it to stay at %d", s.observeNodes(), height)
 	}
 }
@@ -78,7 +80,8 @@ func TestRestoreAfterASealAmidFaultsHasEveryFinalBlock(t *testing.T) {
 			s.drawDamageBudget(false)
 			s.injectFaults()
 			s.waitUntilResolved(func() string {
-				if s.sealChain(); s.openLocation().SealLocation == "" {
+				s.sealChain()
+				if s.openLocation().SealLocation == "" {
 					return "the location has no seal"
 				}
 				return ""
@@ -104,7 +107,8 @@ func TestRestoreAfterASealAmidFaultsHasEveryFinalBlock(t *testing.T) {
 
 // sealChain does nothing if the chain is sealed, or while the operator has another task.
 func (s *simulation) sealChain() {
-	if s.observeNodes(); !chain.IsSealed(s.config) {
+	s.observeNodes()
+	if !chain.IsSealed(s.config) {
 		s.startOperatorTask("seal", func(o operator) { callAdmin(o, (*admin.Service).SealChain, new(pollardv1.SealChainRequest)) })
 	}
 }
@@ -133,7 +137,8 @@ func TestOrderersRefuseTheRunsOfNodesThatHaveNotSeenTheSeal(t *testing.T) {
 		s.runFor(500 * time.Millisecond)
 		s.network.Filter = s.observeMessage
 		s.waitForSeal()
-		if s.requireHeight(height, time.Minute); lateRunCount == 0 {
+		s.requireHeight(height, time.Minute)
+		if lateRunCount == 0 {
 			s.failf("no run was sent after the seal")
 		}
 		for _, report := range s.collectReports() {
@@ -161,7 +166,8 @@ func TestReplacedClusterSealsItselfAndOrdersNothingAfterAStartOrPause(t *testing
 				height, manifestCount := s.observeNodes(), len(s.listManifestNames())
 				resume()
 				sealedHeight := s.waitForSeal()
-				if s.requireHeight(sealedHeight, 10*time.Second); s.config.GetSeal().GetSuccessorGeneration() != restoredGeneration {
+				s.requireHeight(sealedHeight, 10*time.Second)
+				if s.config.GetSeal().GetSuccessorGeneration() != restoredGeneration {
 					s.failf("the seal is %v, expected it to name generation %d", s.config.GetSeal(), restoredGeneration)
 				}
 				if head := s.openLocation(); sealedHeight != height || head.Number != location.GetFirstManifestNumber(restoredGeneration) || len(s.listManifestNames()) > manifestCount+1 {
@@ -244,7 +250,8 @@ func TestLocationThatMayBelongToAnotherHistorySuspendsProposalsUntilItIsResolved
 
 func (s *simulation) activateVersion5() {
 	s.waitUntilResolved(func() string {
-		if s.observeNodes(); chain.GetActiveVersion(s.config) >= version.V5 {
+		s.observeNodes()
+		if chain.GetActiveVersion(s.config) >= version.V5 {
 			return ""
 		}
 		change := &wire.ConfigChange{PreviousVersion: s.config.GetVersion(), Config: proto.CloneOf(s.config)}

@@ -129,12 +129,14 @@ func (s *simulation) interruptLocationWrites() func() {
 	isCrash, remaining, nodes := s.DrawBool(0.7), s.Random.IntN(8), s.nodes
 	for _, m := range nodes {
 		m.location.interruptWrite = func(name string) error {
-			if remaining--; remaining != -1 {
+			remaining--
+			if remaining != -1 {
 				return nil
 			}
 			remaining = s.Random.IntN(16)
 			group, _, _ := strings.Cut(name, "/")
-			if s.coverage["interrupted a write of "+group]++; isCrash {
+			s.coverage["interrupted a write of "+group]++
+			if isCrash {
 				s.crash(m)()
 			}
 			return errLocationFault

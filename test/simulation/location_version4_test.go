@@ -37,19 +37,22 @@ func TestIdleClusterAnswersAProbeAndIsFencedByATakeover(t *testing.T) {
 		s.runFor(30 * time.Second)
 		s.requireExpiry()
 		idleNumber := s.openLocation().Number
-		if s.runFor(10 * time.Second); s.openLocation().Number != idleNumber {
+		s.runFor(10 * time.Second)
+		if s.openLocation().Number != idleNumber {
 			s.failf("an idle cluster has written the manifests %d to %d", idleNumber+1, s.openLocation().Number)
 		}
 		restart := s.crash(s.drawUploader())
 		probe, err := s.openLocation().Probe(context.Background())
-		if s.runFor(location.ProbeTimeout); err != nil || s.openLocation().Number == probe.Number {
+		s.runFor(location.ProbeTimeout)
+		if err != nil || s.openLocation().Number == probe.Number {
 			s.failf("no node has answered the probe, with error %v", err)
 			return
 		}
 		restart()
 		_, staleErr := takeOver(probe)
 		taken, err := takeOver(s.openLocation())
-		if s.runFor(2 * time.Second); err != nil || !errors.Is(staleErr, location.ErrConflict) || slices.ContainsFunc(s.nodes, func(m *machine) bool {
+		s.runFor(2 * time.Second)
+		if err != nil || !errors.Is(staleErr, location.ErrConflict) || slices.ContainsFunc(s.nodes, func(m *machine) bool {
 			return !m.node.Ordering().View().Config.GetHistory().GetIsFenced()
 		}) {
 			s.failf("the takeovers returned %v and %v, and the history is %v", staleErr, err, s.config.GetHistory())
@@ -58,7 +61,8 @@ func TestIdleClusterAnswersAProbeAndIsFencedByATakeover(t *testing.T) {
 		// Only the gateway refuses operations, so the simulated clients can still make blocks.
 		coldHeight := s.getColdHeight()
 		s.requireRecovery()
-		if s.runFor(10 * time.Second); s.openLocation().Number != taken.Number || s.getColdHeight() != coldHeight {
+		s.runFor(10 * time.Second)
+		if s.openLocation().Number != taken.Number || s.getColdHeight() != coldHeight {
 			s.failf("the fenced cluster has written manifest %d after %d, or expired height %d after %d", s.openLocation().Number, taken.Number, s.getColdHeight(), coldHeight)
 		}
 		s.hasLocation = false
@@ -71,7 +75,8 @@ func TestProbeIsAnsweredFromTheManifestAlone(t *testing.T) {
 		head := s.waitForIdleLocation()
 		defer s.deleteObjects("chain/")() // No writer can be opened.
 		probe, err := head.Probe(context.Background())
-		if s.runFor(time.Second); err != nil || s.openLocation().Number == probe.Number {
+		s.runFor(time.Second)
+		if err != nil || s.openLocation().Number == probe.Number {
 			s.failf("no node has answered the probe, with error %v", err)
 		}
 	})
@@ -86,7 +91,8 @@ func TestClusterThatLacksAnUploadedBlockIsFenced(t *testing.T) {
 					next.Height, next.ChainHash = block.Height(int(next.Height)+heightOffset), strings.Repeat("0", len(next.ChainHash))
 				})
 				s.runFor(2 * time.Second)
-				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.openLocation().Number != diverged.Number ||
+				s.observeNodes()
+				if err != nil || !s.config.GetHistory().GetIsFenced() || s.openLocation().Number != diverged.Number ||
 					s.config.GetHistory().GetFirstOwnedManifest() != diverged.Number {
 					s.failf("the history is %v at manifest %d, with error %v, expected fencing and no upload", s.config.GetHistory(), s.openLocation().Number, err)
 				}
@@ -105,7 +111,8 @@ func TestDamagedSuccessorOfAProbeFences(t *testing.T) {
 		}
 		s.truncateNewestManifest()
 		s.runFor(5 * time.Second)
-		if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.listManifestNames())) != probe.Number+1 {
+		s.observeNodes()
+		if err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.listManifestNames())) != probe.Number+1 {
 			s.failf("the history is %v with error %v, expected fencing and no upload", s.config.GetHistory(), err)
 		}
 		s.hasLocation = false
@@ -134,7 +141,8 @@ func TestReclaimOverrulesEarlierPolls(t *testing.T) {
 		s.location.DeleteObject(names[len(names)-1])
 		s.proposeReclaim(probe.Number)
 		s.runFor(5 * time.Second)
-		if s.observeNodes(); err != nil || s.config.GetHistory().GetIsFenced() || s.openLocation().Number <= probe.Number {
+		s.observeNodes()
+		if err != nil || s.config.GetHistory().GetIsFenced() || s.openLocation().Number <= probe.Number {
 			s.failf("the history is %v with error %v, expected no fencing and an upload", s.config.GetHistory(), err)
 		}
 	}, func(p *parameters) { p.localRetention = time.Hour })
@@ -165,7 +173,8 @@ func TestTakeoverOfARolledBackLocationFences(t *testing.T) {
 				_, err := takeOver(s.openLocation())
 				restart()
 				s.runFor(10 * time.Second)
-				if s.observeNodes(); err != nil || lostNumber <= takeoverNumber || !s.config.GetHistory().GetIsFenced() {
+				s.observeNodes()
+				if err != nil || lostNumber <= takeoverNumber || !s.config.GetHistory().GetIsFenced() {
 					s.failf("the history is %v with error %v, expected fencing by a manifest below %d", s.config.GetHistory(), err, lostNumber)
 				}
 				s.hasLocation = false
@@ -200,7 +209,8 @@ func TestLateReclaimAdmitsNoOperationWhileTheCauseOfFencingPersists(t *testing.T
 				}
 			}
 		}
-		if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.config.GetVersion() < fencedVersion+2 {
+		s.observeNodes()
+		if err != nil || !s.config.GetHistory().GetIsFenced() || s.config.GetVersion() < fencedVersion+2 {
 			s.failf("the history is %v with error %v, expected a reclaim and another fencing", s.config.GetHistory(), err)
 		}
 		s.hasLocation = false
@@ -237,7 +247,8 @@ func TestDamagedTakeoverFences(t *testing.T) {
 				defer s.truncateNewestManifests(test.damagedCount)()
 				restart()
 				s.runFor(15 * time.Second)
-				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.listManifestNames())) != probe.Number+1 {
+				s.observeNodes()
+				if err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.listManifestNames())) != probe.Number+1 {
 					s.failf("the history is %v with error %v, expected fencing and no upload", s.config.GetHistory(), err)
 				}
 				s.hasLocation = false

@@ -55,7 +55,8 @@ func TestNodeWithoutALinkToTheLeaderFindsAPendingTransfer(t *testing.T) {
 	checkPending := func(target *machine) error {
 		var answers []receipt.Receipt
 		target.node.Lookup([]receipt.Lookup{{Key: transfer.Key()}}, query.Options{Timeout: 6 * time.Second}, func(found []receipt.Receipt) { answers = found })
-		if s.runUntil(time.Minute, func() bool { return answers != nil }); !answers[0].Status.IsPending() {
+		s.runUntil(time.Minute, func() bool { return answers != nil })
+		if !answers[0].Status.IsPending() {
 			return fmt.Errorf("the status is %s on %s, expected a pending one", answers[0].Status, target.name)
 		}
 		return nil

@@ -60,7 +60,8 @@ func (o operator) runDiscarding(lost *[]*machine) (response *pollardv1.RecoverCl
 	o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
 		request := &pollardv1.RecoverClusterRequest{DiscardLostBlocks: true}
 		for _, m := range *lost {
-			if request.Lost = append(request.Lost, m.name); m.role == wire.RoleNode && m.node == backend.node {
+			request.Lost = append(request.Lost, m.name)
+			if m.role == wire.RoleNode && m.node == backend.node {
 				return fmt.Errorf("%s is lost", m.name)
 			}
 		}
@@ -110,7 +111,8 @@ func (s *simulation) recordEra() {
 	era, head := endedEra{len(s.attempts), len(s.checks), map[block.Hash][]byte{}, 0}, s.openLocation()
 	var height block.Height
 	for raw, err := range head.ReadBlocks(context.Background(), 1, head.Height) {
-		if height++; err != nil {
+		height++
+		if err != nil {
 			s.failf("read the location: %v", err)
 		} else if body := raw.GetBody(); block.IsSubstitute(body) {
 			era.substitutes[block.HashBody(body)], era.lastLostHeight = body, height
@@ -127,7 +129,8 @@ func (s *simulation) requireSuspension(loss *pollardv1.BlockLoss, gateway *machi
 		attempts := s.submitBatch(gateway, []*block.Operation{
 			{Kind: block.KindUnfreeze, ID: s.generator.drawID(), From: payer}, {ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1},
 		}, receipt.Options{Timeout: 10 * time.Second, Admin: true})
-		if s.waitForAttempts(attempts); s.failure != nil || attempts[0].receipts[0].Status != receipt.StatusFinal {
+		s.waitForAttempts(attempts)
+		if s.failure != nil || attempts[0].receipts[0].Status != receipt.StatusFinal {
 			return fmt.Sprintf("shard %d orders no change of an account", shard)
 		} else if actual := attempts[1].receipts[0]; actual.Status == receipt.StatusUnknown {
 			return fmt.Sprintf("shard %d answers no payment", shard)
@@ -143,7 +146,8 @@ func (s *simulation) requireSuspension(loss *pollardv1.BlockLoss, gateway *machi
 		}
 		request := query.NewAccountsQuery(gateway.node.Ordering().View(), []block.AccountID{payer})
 		gateway.node.Query(shard, block.Height(loss.GetFirstHeight()), request, query.Options{Timeout: time.Second}, func(_ *wire.ShardAnswer, err error) {
-			if readErr = err; err == nil {
+			readErr = err
+			if err == nil {
 				s.failf("shard %d has balances at height %d, expected none", shard, loss.GetFirstHeight())
 			}
 		})
@@ -171,7 +175,8 @@ func (s *simulation) reopenShards(losses []*pollardv1.BlockLoss, gateway *machin
 func (s *simulation) continueWithoutBlocks(lost *[]*machine, restart func()) {
 	recentCount := len(s.attempts)
 	losses, refusal := s.discardLostBlocks(lost)
-	if s.observeNodes(); refusal != nil {
+	s.observeNodes()
+	if refusal != nil {
 		s.requireUnchanged(refusal, *lost)
 		restart()
 		return
@@ -266,7 +271,8 @@ func TestSurvivorThatLacksTheTipKeepsItsBlocks(t *testing.T) {
 		}
 		restart := s.crash(lost...)
 		heal()
-		if undo(); s.DrawBool(0.5) {
+		undo()
+		if s.DrawBool(0.5) {
 			s.restartMachines(survivor)
 		}
 		s.continueWithoutBlocks(&lost, restart)
@@ -337,7 +343,8 @@ func TestSecondLossBeforeTheShardsAreReopened(t *testing.T) {
 		restart := s.crash(lost...)
 		undo()
 		losses, refusal := s.discardLostBlocks(&lost)
-		if s.observeNodes(); refusal != nil {
+		s.observeNodes()
+		if refusal != nil {
 			s.requireUnchanged(refusal, lost)
 			restart()
 			return
@@ -364,10 +371,14 @@ func TestSecondLossBetweenTheManifestAndTheChainsRecord(t *testing.T) {
 		callCount := 0
 		for _, m := range s.nodes {
 			m.location.interruptWrite = func(name string) error {
-				if s.observeNodes(); !strings.Contains(name, "manifests/") || !chain.IsLost(s.config, first[0].name) {
+				s.observeNodes()
+				if !strings.Contains(name, "manifests/") || !chain.IsLost(s.config, first[0].name) {
 					return nil
-				} else if callCount++; callCount != 2 {
-					return nil
+				} else {
+					callCount++
+					if callCount != 2 {
+						return nil
+					}
 				}
 				s.crash(m)()
 				restartSecond, lost = s.crash(second...), append(lost, second...)
@@ -377,13 +388,15 @@ func TestSecondLossBetweenTheManifestAndTheChainsRecord(t *testing.T) {
 		}
 		recentCount := len(s.attempts)
 		losses, refusal := s.discardLostBlocks(&lost)
-		if s.observeNodes(); refusal != nil && len(lost) > len(first) {
+		s.observeNodes()
+		if refusal != nil && len(lost) > len(first) {
 			s.requireUnchanged(refusal, second)
 			restartSecond()
 			lost = slices.Clone(first)
 			losses, refusal = s.discardLostBlocks(&lost)
 		}
-		if callCount = 2; refusal != nil {
+		callCount = 2
+		if refusal != nil {
 			s.requireUnchanged(refusal, first)
 			restartFirst()
 			return
@@ -443,12 +456,14 @@ func TestNoBlockIsDiscardedWhileAReachableCopyMayHaveIt(t *testing.T) {
 		undo()
 		var lost []*machine
 		s.startOperatorTask("recovery", func(o operator) { _, _ = o.runDiscarding(&lost) }) // No node is named, so it waits for them.
-		if s.runFor(10 * time.Second); s.operatorTask == "" {
+		s.runFor(10 * time.Second)
+		if s.operatorTask == "" {
 			s.failf("the command has ended, expected it to wait for the replicas of shard 0")
 		}
 		restart()
 		s.waitForOperator()
-		if s.observeNodes(); len(s.config.GetBlockLosses()) > 0 {
+		s.observeNodes()
+		if len(s.config.GetBlockLosses()) > 0 {
 			s.failf("the losses are %v, expected none", s.config.GetBlockLosses())
 		}
 	})

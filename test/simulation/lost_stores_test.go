@@ -44,7 +44,8 @@ func (s *simulation) findFirstChunk(shard block.ShardID) (name string) {
 		height++
 	}
 	for chunk, err := range s.openLocation().ListChunks(context.Background(), height, height) {
-		if name = chunk.Name; err != nil {
+		name = chunk.Name
+		if err != nil {
 			s.failf("list the chunk of height %d: %v", height, err)
 		}
 	}
@@ -78,7 +79,8 @@ func TestShardWhoseStoresAreAllDeletedIsRebuiltFromTheLocation(t *testing.T) {
 				restart()
 				s.requireFinality(excludeMachines(s.nodes, replicas)[0], s.listShards()[1:])
 				s.runFor(s.DrawDuration(0, 8*time.Second))
-				if undo(); test.expectsSnapshot {
+				undo()
+				if test.expectsSnapshot {
 					// A replay of so short a history would be faster than the snapshot.
 					defer s.setLocationFaults(locationFaults{unreadableName: s.findFirstChunk(0)}, replicas...)()
 				}
@@ -102,7 +104,8 @@ func TestEmptyReplicaWaitsForPeersThatAreOnlyDown(t *testing.T) {
 		defer s.crash(replicas[1:]...)()
 		restart()
 		s.runFor(10 * time.Second)
-		if s.observeNodes(); s.config.GetHistory().GetRequestedHeight() != 0 || s.coverage[snapshotInstallationMessage] > 0 {
+		s.observeNodes()
+		if s.config.GetHistory().GetRequestedHeight() != 0 || s.coverage[snapshotInstallationMessage] > 0 {
 			s.failf("the history is %v, expected no early expiry", s.config.GetHistory())
 		}
 	}, func(p *parameters) {

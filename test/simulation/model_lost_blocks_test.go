@@ -91,7 +91,8 @@ func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body) 
 	shard.entries, shard.lostHash = append(shard.entries, amended), entry.Header.Hash()
 	for index := range original.Operations {
 		operation := &original.Operations[index]
-		switch m.lostKeys[operation.Key()] = true; {
+		m.lostKeys[operation.Key()] = true
+		switch {
 		case operation.Result != block.ResultOK:
 		case operation.Kind == block.KindCreateAccount:
 			m.accounts[operation.Details.Resolved.Account] = modelAccount{exists: true, closed: true, asset: operation.Details.Asset}
@@ -154,7 +155,8 @@ func (m *model) applyRecovered(entry *block.Entry, recovered *block.Operation, o
 				m.diverted[refunded] = modelDiversion{amount: open.amount}
 			}
 			deducted := min(amount, m.refundable[refunded])
-			if m.orphanedRefunds[refunded] += amount - deducted; deducted > 0 {
+			m.orphanedRefunds[refunded] += amount - deducted
+			if deducted > 0 {
 				m.refundable[refunded] -= deducted
 			}
 		}
@@ -211,7 +213,8 @@ func (m *model) countRecovered(entry *block.Entry, recovered *block.Operation) {
 	m.debitHistories[recovered.From] = history
 	m.countAmount(recovered.From, debitLimits, entry.Header.Timestamp, recovered.Amount)
 	history = m.debitHistories[recovered.From]
-	if history.debits = debits; recovered.Kind != block.KindCapture {
+	history.debits = debits
+	if recovered.Kind != block.KindCapture {
 		history.debits = append(debits, countedDebit{entry.Header.Timestamp, entry.Timestamp, recovered.Amount})
 	}
 	m.debitHistories[recovered.From] = history

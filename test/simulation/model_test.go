@@ -224,7 +224,8 @@ func (m *model) addRefundable(credit block.Credit) {
 	if credit.Kind <= block.KindCapture && amount > 0 {
 		paid := payment{credit.Key(), credit.To}
 		deducted := min(amount, m.orphanedRefunds[paid])
-		if m.refundable[paid] += amount - deducted; deducted > 0 {
+		m.refundable[paid] += amount - deducted
+		if deducted > 0 {
 			m.orphanedRefunds[paid] -= deducted
 		}
 	}

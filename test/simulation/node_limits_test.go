@@ -51,7 +51,8 @@ func TestCancelledCallsEndAndSendNothingMore(t *testing.T) {
 		}
 		return true
 	}
-	if s.runFor(10 * time.Second); endedCount != 2 {
+	s.runFor(10 * time.Second)
+	if endedCount != 2 {
 		t.Errorf("%d calls have ended, expected 2", endedCount)
 	}
 }
@@ -93,7 +94,8 @@ func TestFirstCandidateKeepsAStandbyForALargeShard(t *testing.T) {
 			}
 			return true
 		}
-		if s.runFor(time.Second); isWarm["node-2"] != expected || isWarm["node-3"] {
+		s.runFor(time.Second)
+		if isWarm["node-2"] != expected || isWarm["node-3"] {
 			t.Errorf("with a threshold of %d accounts, the warm replicas are %v", standbyAccounts, isWarm)
 		}
 	}

@@ -178,10 +178,12 @@ func (g *generator) drawCode() uint16 { return drawElement[uint16](g.Scheduler, 
 
 func (g *generator) fillLimitChange(operation *block.Operation) {
 	var change block.LimitChange
-	if change.SetsOverdraft = g.DrawBool(0.6); change.SetsOverdraft {
+	change.SetsOverdraft = g.DrawBool(0.6)
+	if change.SetsOverdraft {
 		change.Overdraft = drawElement(g.Scheduler, 0, g.drawAmount())
 	}
-	if change.SetsDailyDebit = !change.SetsOverdraft || g.DrawBool(0.5); change.SetsDailyDebit {
+	change.SetsDailyDebit = !change.SetsOverdraft || g.DrawBool(0.5)
+	if change.SetsDailyDebit {
 		change.DailyDebit = drawElement(g.Scheduler, block.NoLimit, block.NoLimit, 3*g.drawAmount())
 	}
 	operation.Kind, operation.Details = block.KindSetLimits, &block.Details{Extension: block.Extension{Limits: change}}

@@ -67,7 +67,8 @@ func (o operator) retryCall(call func(context.Context, adminBackend) error) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		err := call(ctx, adminBackend{o, target.node, target.process, cancel})
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 		o.logger.Debug("operator retries", "error", err)

@@ -75,7 +75,8 @@ func (f *bufferedFile) Close() error { return errors.Join(f.Sync(), f.File.Close
 
 func (f *bufferedFile) Sync() error {
 	_, err := f.File.Write(f.buffer)
-	if f.buffer = f.buffer[:0]; err == nil {
+	f.buffer = f.buffer[:0]
+	if err == nil {
 		err = f.File.Sync()
 	}
 	if err != nil {

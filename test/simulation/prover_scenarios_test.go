@@ -130,12 +130,14 @@ func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
 				jobCounts := make([]int, s.shardCount)
 				s.observeJobs(func(_ string, shard block.ShardID) { jobCounts[shard]++ })
 				worst := s.findWorstLatency(s.loadEveryShard(4 * time.Second))
-				if t.Logf("jobs per shard: %v", jobCounts); slices.Min(jobCounts) < 5 {
+				t.Logf("jobs per shard: %v", jobCounts)
+				if slices.Min(jobCounts) < 5 {
 					t.Error("expected at least 5 jobs for each shard, whose equal share is 10")
 				}
 				// The demand and the job are delayed, and the job may then wait for the prover's only worker.
 				maxRise := 2*delay + s.proofTime
-				if t.Logf("the worst latency rose from %v to %v", baseline, worst); worst > baseline+maxRise {
+				t.Logf("the worst latency rose from %v to %v", baseline, worst)
+				if worst > baseline+maxRise {
 					t.Errorf("expected a rise of at most %v", maxRise)
 				}
 			})
@@ -176,7 +178,8 @@ func TestDrainedProversLeaveAndRejoin(t *testing.T) {
 		requireStoppedCount(0)
 		version := s.config.GetVersion()
 		s.runFor(2 * time.Second)
-		if requireStoppedCount(0); s.config.GetVersion() != version {
+		requireStoppedCount(0)
+		if s.config.GetVersion() != version {
 			t.Errorf("the config's version rose from %d to %d after the return", version, s.config.GetVersion())
 		}
 		if worst, limit := s.findWorstLatency(payments), s.proofTime+300*time.Millisecond; worst > limit {

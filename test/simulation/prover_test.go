@@ -61,7 +61,8 @@ func (e *steppedEvaluation) Resume(progress proof.Progress) error {
 }
 
 func (e *steppedEvaluation) Step() float64 {
-	if e.stepCount++; e.stepCount < e.iterations {
+	e.stepCount++
+	if e.stepCount < e.iterations {
 		return float64(e.stepCount) / float64(e.iterations)
 	}
 	for {

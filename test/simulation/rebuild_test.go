@@ -56,7 +56,8 @@ func TestShardSurvivesDamageToADifferentBlockOnEachReplica(t *testing.T) {
 	s.nodes[2].node.Lookup(lookups, query.Options{Timeout: 5 * time.Second}, func([]receipt.Receipt) {})
 	s.runFor(30 * time.Second)
 	updates := s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4))
-	if s.runFor(15 * time.Second); updates[0].Status != receipt.StatusFinal {
+	s.runFor(15 * time.Second)
+	if updates[0].Status != receipt.StatusFinal {
 		t.Fatalf("the shard has stopped: %s", s.requireProblem("damaged").GetProblem())
 	}
 	s.requireRecovery()

@@ -23,7 +23,8 @@ func (c *regionalCallers) readBalances() {
 	startTime, account := c.Now(), c.generator.drawAccount()
 	c.entry.reader.ReadAccounts([]block.AccountID{account}, reads.Height{IsCurrent: true}, query.Options{Timeout: reads.MaxTimeout},
 		func(_ []query.AccountResult, _ block.Height, err error) {
-			if c.slowestRead = max(c.slowestRead, c.Now()-startTime); err != nil {
+			c.slowestRead = max(c.slowestRead, c.Now()-startTime)
+			if err != nil {
 				c.failf("the read of account %d: %v", account, err)
 			}
 		})

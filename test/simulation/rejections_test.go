@@ -75,7 +75,8 @@ func (m *model) applyMember(operation *block.Operation, reserved map[block.Key]u
 		legs, debit, remainder = computeHoldChange(operation, m.records[target].operation.To, reserved[target])
 		heldChange, reserved[target] = remainder-reserved[target], remainder
 	default:
-		if debit = m.computeDebit(operation); len(legs) == 0 {
+		debit = m.computeDebit(operation)
+		if len(legs) == 0 {
 			legs = []block.Leg{{To: operation.To, Amount: debit}}
 		}
 	}

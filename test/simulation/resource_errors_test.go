@@ -27,20 +27,24 @@ func TestNodesOutlastReadsThatLackResources(t *testing.T) {
 			}
 			var answers []receipt.Receipt
 			s.nodes[2].node.Lookup([]receipt.Lookup{{Key: transfer.Key()}}, query.Options{Timeout: time.Second}, func(result []receipt.Receipt) { answers = result })
-			if s.runFor(2 * time.Second); s.failure != nil || len(answers) != 1 || answers[0].Status != receipt.StatusUnknown || s.coverage[closeMessage] > 0 {
+			s.runFor(2 * time.Second)
+			if s.failure != nil || len(answers) != 1 || answers[0].Status != receipt.StatusUnknown || s.coverage[closeMessage] > 0 {
 				t.Fatalf("a lookup got %+v and closed %d stores (failure: %v), expected StatusUnknown and 0", answers, s.coverage[closeMessage], s.failure)
 			}
 			resent := s.startSubmission(receipt.WaitFinal, transfer)
-			if s.runFor(3 * time.Second); s.failure != nil || s.coverage[closeMessage] == 0 {
+			s.runFor(3 * time.Second)
+			if s.failure != nil || s.coverage[closeMessage] == 0 {
 				t.Fatalf("the failed duplicate check closed no store (failure: %v)", s.failure)
 			}
 			for _, m := range s.nodes {
 				m.disk.ReadError = nil
 			}
-			if s.requireLastReceipts(resent, receipt.StatusFinal, receipt.RefusalNone); resent[0].Height != first[0].Height {
+			s.requireLastReceipts(resent, receipt.StatusFinal, receipt.RefusalNone)
+			if resent[0].Height != first[0].Height {
 				t.Errorf("the resend has height %d, expected %d", resent[0].Height, first[0].Height)
 			}
-			if s.requireRecovery(); s.failure != nil || s.coverage["copying a peer's store"] > 0 {
+			s.requireRecovery()
+			if s.failure != nil || s.coverage["copying a peer's store"] > 0 {
 				t.Errorf("%d stores were copied (failure: %v), expected 0", s.coverage["copying a peer's store"], s.failure)
 			}
 		})
@@ -63,7 +67,8 @@ func TestCopyOfAStoreOutlastsALackOfFileDescriptors(t *testing.T) {
 		return syscall.EMFILE
 	}
 	restart()
-	if s.requireRecovery(); s.failure != nil || !hasFailed {
+	s.requireRecovery()
+	if s.failure != nil || !hasFailed {
 		t.Errorf("hasFailed is %t and the failure is %v, expected true and none", hasFailed, s.failure)
 	}
 }
@@ -76,7 +81,8 @@ func TestNodeSurvivesAListErrorAtStartup(t *testing.T) {
 	follower.disk.ListError = syscall.EIO
 	s.runUntil(time.Second, follower.isRunning)
 	process := follower.process
-	if s.runUntil(5*time.Second, process.IsStopped); process.Err() != nil {
+	s.runUntil(5*time.Second, process.IsStopped)
+	if process.Err() != nil {
 		t.Fatal(process.Err())
 	}
 	follower.disk.ListError = nil
@@ -101,7 +107,8 @@ func TestNodeSurvivesAStoreWriteWithoutFileDescriptors(t *testing.T) {
 		}
 		s.requireTransfer(2, 4, receipt.StatusFinal, receipt.RefusalNone)
 	}
-	if s.runFor(time.Second); process.Err() != nil {
+	s.runFor(time.Second)
+	if process.Err() != nil {
 		t.Fatal(process.Err())
 	}
 	s.requireRecovery()

@@ -34,7 +34,8 @@ func TestReplicaReportsTheHeightOfAHoldEnding(t *testing.T) {
 		defer s.isolate(s.orderers...)()
 		var answers []receipt.Receipt
 		s.lookUp(other, []*attempt{hold}, func(found []receipt.Receipt) { answers = found })
-		if s.runUntil(time.Minute, func() bool { return answers != nil }); answers[0].HoldEndingHeight != ending.Height {
+		s.runUntil(time.Minute, func() bool { return answers != nil })
+		if answers[0].HoldEndingHeight != ending.Height {
 			s.failf("the lookup returned %+v, expected an ending at height %d", answers[0], ending.Height)
 		}
 	})
@@ -52,7 +53,8 @@ func TestIsolatedReplicaDoesNotShowAnEndedHoldAsOpen(t *testing.T) {
 		}
 		var answers []receipt.Receipt
 		s.lookUp(leader, []*attempt{hold}, func(found []receipt.Receipt) { answers = found })
-		if s.runUntil(time.Minute, func() bool { return answers != nil }); answers[0].Status != receipt.StatusUnknown {
+		s.runUntil(time.Minute, func() bool { return answers != nil })
+		if answers[0].Status != receipt.StatusUnknown {
 			s.failf("the lookup returned %+v, expected an unknown status", answers[0])
 		}
 	})
@@ -78,7 +80,8 @@ func TestReplicasReportWhetherTheyReachTheLeader(t *testing.T) {
 			}
 		}
 	})
-	if s.runFor(2 * time.Second); len(names) != 1 || names[0] != "node-3" {
+	s.runFor(2 * time.Second)
+	if len(names) != 1 || names[0] != "node-3" {
 		t.Errorf("%q reach the leader of shard 0, expected node-3", names)
 	}
 }

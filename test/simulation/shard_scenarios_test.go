@@ -130,7 +130,8 @@ func TestStalledProverCapsTheBacklog(t *testing.T) {
 	var accepted [][]receipt.Update
 	for range 1200 {
 		updates := s.startSubmission(receipt.WaitOutcome, s.newTransfer(2, 3))
-		if s.runFor(250 * time.Millisecond); updates[0].Status == receipt.StatusAccepted {
+		s.runFor(250 * time.Millisecond)
+		if updates[0].Status == receipt.StatusAccepted {
 			accepted = append(accepted, updates)
 		} else if updates[0].Refusal != receipt.RefusalOverloaded || updates[0].RetryAfter == 0 {
 			t.Fatalf("receipt is %+v, expected an acceptance or an overload refusal with a hint", updates[0])

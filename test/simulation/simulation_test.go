@@ -117,7 +117,8 @@ func (s *simulation) run(script func()) (err error) {
 		s.requireOutcomes()
 		s.readThroughEveryNode()
 	}
-	if s.fetchMissingEntries(); s.failure != nil {
+	s.fetchMissingEntries()
+	if s.failure != nil {
 		return s.failure
 	}
 	if err := s.checkHistory(); err != nil || !s.hasLocation {

@@ -68,7 +68,8 @@ type paymentResult struct {
 func (s *simulation) awaitPayments(payments []*attempt) paymentResult {
 	result := paymentResult{orderedCounts: map[block.ShardID]int{}, failureCounts: map[string]int{}}
 	for _, payment := range payments {
-		if s.runUntil(paymentTimeout, func() bool { return payment.isFinished }); !payment.isFinished {
+		s.runUntil(paymentTimeout, func() bool { return payment.isFinished })
+		if !payment.isFinished {
 			result.failureCounts["no receipt"]++
 		} else if last := payment.receipts[0]; last.Status.IsOrdered() {
 			result.orderedCounts[last.Shard]++
@@ -211,7 +212,8 @@ func TestUnansweredReadsAreRetriedEverMoreRarely(t *testing.T) {
 			return s.observeMessage(from, to, message)
 		}
 		s.runFor(20 * time.Second)
-		if s.network.Filter = s.observeMessage; requestCount > 80 {
+		s.network.Filter = s.observeMessage
+		if requestCount > 80 {
 			t.Errorf("%d requests were sent in 20 s, expected at most 80", requestCount)
 		}
 	})
@@ -238,7 +240,8 @@ func TestStatusWaitsForDistantOrderers(t *testing.T) {
 		s.runFor(5 * time.Second)
 		isReachable := false
 		leader.node.Ordering().GetOrdererStatuses(func(statuses []client.OrdererStatus) { isReachable = statuses[0].Reachable })
-		if s.runFor(time.Second); !isReachable {
+		s.runFor(time.Second)
+		if !isReachable {
 			t.Error("orderer-1 is not reported as reachable")
 		}
 		s.setSlowdown(slowdown{})
@@ -338,7 +341,8 @@ func TestSlowSeedsWithOneBlockPerProof(t *testing.T) {
 // runSlowRound makes every link, disk and loop 10 to 100 times slower than an ordinary one.
 func (s *simulation) runSlowRound() {
 	drawDelay := func(ordinary time.Duration) time.Duration { return s.DrawDuration(10*ordinary, 100*ordinary) }
-	if s.startClients(); s.DrawBool(0.5) {
+	s.startClients()
+	if s.DrawBool(0.5) {
 		s.requireRecovery()
 	}
 	s.setSlowdown(slowdown{

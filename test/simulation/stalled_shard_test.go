@@ -75,7 +75,8 @@ func (s *scenario) requireEpoch(expected uint64) {
 			}
 		}
 	})
-	if s.runFor(2 * time.Second); epoch != expected {
+	s.runFor(2 * time.Second)
+	if epoch != expected {
 		s.t.Errorf("shard 0 is in epoch %d, expected %d", epoch, expected)
 	}
 }
@@ -122,7 +123,8 @@ func requireRecoveryFromReadErrors(t *testing.T, listError error) {
 	}
 	s.requireTransfer(2, 4, receipt.StatusFinal, receipt.RefusalNone)
 	resent := s.startSubmission(receipt.WaitFinal, transfer)
-	if s.requireLastReceipts(resent, receipt.StatusFinal, receipt.RefusalNone); resent[0].Height != first[0].Height {
+	s.requireLastReceipts(resent, receipt.StatusFinal, receipt.RefusalNone)
+	if resent[0].Height != first[0].Height {
 		t.Errorf("the resend has height %d, expected %d", resent[0].Height, first[0].Height)
 	}
 }
@@ -135,7 +137,8 @@ func TestLeaderWithSlowBulkLinksIsReplaced(t *testing.T) {
 	// BulkRates is keyed by the receiver. Filter runs before each send, and so can restrict it to one sender.
 	leaderRates := s.network.BulkRates
 	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
-		if s.network.BulkRates = nil; from.Name == leader.name {
+		s.network.BulkRates = nil
+		if from.Name == leader.name {
 			s.network.BulkRates = leaderRates
 		}
 		return s.observeMessage(from, to, message)

@@ -87,7 +87,8 @@ func (s *simulation) requireHistoryHolders(expected ...string) {
 // submitThroughGateway returns the last receipt of one attempt.
 func (s *simulation) submitThroughGateway(gateway *machine, operation *block.Operation) (last receipt.Receipt) {
 	current := s.submitBatch(gateway, []*block.Operation{operation}, receipt.Options{Wait: receipt.WaitFinal, Timeout: 10 * time.Second})[0]
-	if s.runUntil(progressTimeout, func() bool { return current.isFinished }); current.isFinished {
+	s.runUntil(progressTimeout, func() bool { return current.isFinished })
+	if current.isFinished {
 		last = current.receipts[len(current.receipts)-1].Receipt
 	}
 	return last
@@ -298,7 +299,8 @@ func TestCopyOfTheHistoryResumesAfterARestart(t *testing.T) {
 					return s.observeMessage(from, to, message) && !isReplayFromGenesis(message)
 				}
 				s.emptyReplica(recipient)
-				if s.runUntil(progressTimeout, func() bool { return isStopped }); !isStopped {
+				s.runUntil(progressTimeout, func() bool { return isStopped })
+				if !isStopped {
 					s.failf("the download has not reached file %d", stopIndex)
 					return
 				}

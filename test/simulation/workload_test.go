@@ -243,7 +243,8 @@ func (s *simulation) lookUp(target *machine, attempts []*attempt, done func([]re
 	call, timeout, process, isAnswered := s.beginCall(target), s.drawTimeout(), target.process, false
 	s.requireAnswer(target, call, timeout, func() bool { return isAnswered })
 	target.reader.LookUpReceipts(lookups, query.Options{Timeout: timeout}, func(answers []receipt.Receipt) {
-		if isAnswered = true; process.IsStopped() {
+		isAnswered = true
+		if process.IsStopped() {
 			return
 		}
 		for index, lookup := range lookups {

@@ -130,7 +130,8 @@ func TestLeaderRegionIsCutOff(t *testing.T) {
 	}
 	requireLatency := func(phase string, bound time.Duration) {
 		slowest := c.measureSlowestPayment(2 * time.Second)
-		if t.Logf("%s: the slowest payment took %v", phase, slowest); slowest > bound {
+		t.Logf("%s: the slowest payment took %v", phase, slowest)
+		if slowest > bound {
 			c.failf("%s: the slowest payment took %v, expected at most %v", phase, slowest, bound)
 		}
 	}

@@ -61,7 +61,8 @@ func payUntilIndexesAreFlushed(t *testing.T, c *harness.Cluster) {
 		}
 		for _, path := range manifests {
 			content, err := os.ReadFile(path)
-			if harness.RequireNoError(t, err); !bytes.Contains(content, []byte(`"Name":"ids-`)) {
+			harness.RequireNoError(t, err)
+			if !bytes.Contains(content, []byte(`"Name":"ids-`)) {
 				return fmt.Errorf("%s lists no index table", path)
 			}
 		}

@@ -156,7 +156,8 @@ func TestDocumentedCallsOfEarlierReleasesWork(t *testing.T) {
 					var result harness.Result
 					harness.WaitUntil(t, func() error {
 						// On a busy machine, status may list a problem for a moment.
-						if result = c.RunCommand(t, strings.Fields(command+" --json")...); result.ExitCode != 0 && command == "status --shards" {
+						result = c.RunCommand(t, strings.Fields(command+" --json")...)
+						if result.ExitCode != 0 && command == "status --shards" {
 							return fmt.Errorf("status exits with %d: %s%s", result.ExitCode, result.Stdout, result.Stderr)
 						}
 						return nil

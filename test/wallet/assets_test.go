@@ -30,7 +30,8 @@ func TestAssets(t *testing.T) {
 	a.ledger = a.cluster.NewClient(t)
 	output, page := a.cluster.RunRecipes(t, "assets.md")
 	_, expectedTotals, _ := strings.Cut(page, "```csv\n")
-	if expectedTotals, _, _ = strings.Cut(expectedTotals, "```"); !strings.HasSuffix(output, expectedTotals) || strings.Count(output, "asset_mismatch") != 1 {
+	expectedTotals, _, _ = strings.Cut(expectedTotals, "```")
+	if !strings.HasSuffix(output, expectedTotals) || strings.Count(output, "asset_mismatch") != 1 {
 		t.Fatalf("the recipes print %s, expected one asset_mismatch and then %s", output, expectedTotals)
 	}
 	ids, err := a.ledger.FindAccounts(t.Context(), "issuer/PTS", "customer-1/PTS", "provider-1/PTS", "provider-1/PHP")

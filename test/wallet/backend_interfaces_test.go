@@ -118,7 +118,8 @@ func (w jsonWallet) listHolds(account uint64) (holds []*pollardv1.Hold) {
 	for token := ""; ; {
 		var page pollardv1.ListHoldsResponse
 		w.postRequest("ListHolds", map[string]any{"account": account, "limit": 1, "pageToken": token}, &page)
-		if holds, token = append(holds, page.Holds...), page.NextPageToken; token == "" {
+		holds, token = append(holds, page.Holds...), page.NextPageToken
+		if token == "" {
 			return holds
 		}
 	}

@@ -161,7 +161,8 @@ func TestLinkedTransfers(t *testing.T) {
 		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(32)), w.newPayment(0)), client.StatusRefused, failed, "invalid")
 		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(64)), linkToNext(w.newPayment(128))), client.StatusRefused, "invalid", "invalid")
 		receipts = w.submitBatch(linkToNext(w.newPayment(256)), client.Transfer{ID: client.NewID(), Kind: client.KindHold, From: w.merchant, To: w.shopper, Amount: 1})
-		if w.requireOutcomes(receipts, client.StatusRefused, "invalid", "invalid"); !strings.Contains(receipts[0].Message, "another shard than the first payer") {
+		w.requireOutcomes(receipts, client.StatusRefused, "invalid", "invalid")
+		if !strings.Contains(receipts[0].Message, "another shard than the first payer") {
 			w.t.Errorf("the refusal says %q", receipts[0].Message)
 		}
 		w.requireBalance(w.shopper, -102, 0)

@@ -103,7 +103,8 @@ func (c *cardTest) checkRecipeHistory() {
 	}
 	records, err := c.ledger.DescribeTransfers(c.Context(), sweep)
 	harness.RequireNoError(c, err)
-	if c.requireSweep(records[0].Receipt, c.openingBalance); !records[0].HasAsOfHeight || !records[0].Transfer.UpTo || records[0].Transfer.Amount != block.MaxAmount {
+	c.requireSweep(records[0].Receipt, c.openingBalance)
+	if !records[0].HasAsOfHeight || !records[0].Transfer.UpTo || records[0].Transfer.Amount != block.MaxAmount {
 		c.Errorf("the lookup gives %v and %+v, expected asOfHeight and the request", records[0].Receipt, records[0].Transfer)
 	}
 	c.checkFeed(records[0].Height, "KIND_HOLD 2 1000", "KIND_ADJUST_HOLD 2 1500", "KIND_CAPTURE 2 400 keepOpen", "KIND_FREEZE 0 0", "KIND_CAPTURE 2 900",
@@ -123,7 +124,8 @@ func (c *cardTest) checkFeed(lastHeight uint64, expected ...string) {
 			} else if event.Transfer.GetUpTo() {
 				text += " upTo"
 			}
-			if actual = append(actual, text); event.Height >= lastHeight {
+			actual = append(actual, text)
+			if event.Height >= lastHeight {
 				return errComplete
 			}
 		}
@@ -270,7 +272,8 @@ func (c *cardTest) checkConcurrentSweeps() {
 		c.requireReceipt(receipt, client.StatusFinal, "", "")
 		accounts, err := c.ledger.GetAccountsAt(c.Context(), receipt.AsOfHeight, merchant)
 		harness.RequireNoError(c, err)
-		if swept += receipt.Amount; accounts[0].Available > receipt.Amount {
+		swept += receipt.Amount
+		if accounts[0].Available > receipt.Amount {
 			c.Errorf("the sweep has the receipt %v, but %d was available", receipt, accounts[0].Available)
 		}
 	}

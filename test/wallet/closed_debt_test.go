@@ -78,7 +78,8 @@ func TestRepaymentsOfConcurrentCallsStayWithinTheDebt(t *testing.T) {
 			}
 		})
 	}
-	if calls.Wait(); finalCount.Load() != 1 {
+	calls.Wait()
+	if finalCount.Load() != 1 {
 		t.Errorf("%d repayments of the whole debt are final, expected 1", finalCount.Load())
 	}
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})

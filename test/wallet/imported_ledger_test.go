@@ -180,7 +180,8 @@ func TestLoadThroughANodeWithTheTableServesANodeWithoutIt(t *testing.T) {
 	call := func(nodeIndex int, method, request string) (answer string) {
 		harness.WaitUntil(t, func() error {
 			var status int
-			if status, answer = harness.PostJSON(t, c.ClientConfig.Endpoints[nodeIndex], c.ClientConfig.Token, method, request); status != http.StatusOK {
+			status, answer = harness.PostJSON(t, c.ClientConfig.Endpoints[nodeIndex], c.ClientConfig.Token, method, request)
+			if status != http.StatusOK {
 				return fmt.Errorf("%s returns %d %s", method, status, answer)
 			}
 			return nil

@@ -94,7 +94,8 @@ func (l *labelTest) checkLongTexts() {
 	entryCount := 0
 	for page, err := range l.ledger.IteratePages(l.Context(), &pollardv1.ListEntriesRequest{Account: payee, Limit: client.MaxBatchSize, ExternalId: &template.ExternalID}) {
 		harness.RequireNoError(l, err)
-		if entryCount += len(page.GetEntries()); proto.Size(page) > 4<<20 {
+		entryCount += len(page.GetEntries())
+		if proto.Size(page) > 4<<20 {
 			l.Errorf("a page has %d bytes, above gRPC's default limit", proto.Size(page))
 		}
 	}

@@ -185,7 +185,8 @@ func (g *groupTest) checkEveryHeight() {
 				if account.ID <= 8 {
 					expected += int64(g.openingBalance)
 				}
-				if exportedSum += net; net != expected {
+				exportedSum += net
+				if net != expected {
 					g.Errorf("account %d has %d at height %d, but the feed gives %d", account.ID, net, height, expected)
 				}
 			}

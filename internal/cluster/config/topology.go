@@ -46,7 +46,8 @@ func LoadTopology(path string) (*Topology, error) {
 func (t *Topology) ListMembers() []*Member { return slices.Concat(t.Orderers, t.Nodes, t.Provers) }
 
 func (t *Topology) resolve() error {
-	switch t.Replicas = cmp.Or(t.Replicas, DefaultReplicaCount); {
+	t.Replicas = cmp.Or(t.Replicas, DefaultReplicaCount)
+	switch {
 	case t.Replicas != 3 && t.Replicas != 5:
 		return fmt.Errorf("replicas is %d, expected 3 or 5", t.Replicas)
 	case len(t.Orderers) != OrdererCount:
@@ -71,7 +72,8 @@ func (t *Topology) resolve() error {
 func resolveMembers(members []*Member, role wire.Role) error {
 	for index, member := range members {
 		member.Name = cmp.Or(member.Name, fmt.Sprintf("%s-%d", role, index+1))
-		if member.Role = cmp.Or(member.Role, role); member.Role != role {
+		member.Role = cmp.Or(member.Role, role)
+		if member.Role != role {
 			return fmt.Errorf("%s has role %q, but is listed under %ss", member.Name, member.Role, role)
 		}
 		if err := member.Resolve(); err != nil {

@@ -37,7 +37,8 @@ func bindThread(coreIndex int) error {
 func findCPU(set *unix.CPUSet, index int) int {
 	for cpu := 0; ; cpu++ {
 		if set.IsSet(cpu) {
-			if index--; index < 0 {
+			index--
+			if index < 0 {
 				return cpu
 			}
 		}

@@ -77,7 +77,8 @@ func TestMonitoringAccess(t *testing.T) {
 		if test.caller != nil {
 			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{test.caller.GetCertificate().Leaf}}
 		}
-		if handler.ServeHTTP(response, request); response.Code != test.expected {
+		handler.ServeHTTP(response, request)
+		if response.Code != test.expected {
 			t.Errorf("case %d: %s has status %d, expected %d", index, test.path, response.Code, test.expected)
 		}
 	}
@@ -90,10 +91,12 @@ func TestProxyOnLoopbackIsNotLocal(t *testing.T) {
 		"HTTP/1.0": func(request *http.Request) { request.ProtoMinor = 0 },
 	} {
 		request := httptest.NewRequest(http.MethodGet, "http://127.0.0.1:7401/metrics", nil)
-		if request.RemoteAddr = "127.0.0.1:1234"; !isLocal(request) {
+		request.RemoteAddr = "127.0.0.1:1234"
+		if !isLocal(request) {
 			t.Fatal("a direct request is not local")
 		}
-		if forward(request); isLocal(request) {
+		forward(request)
+		if isLocal(request) {
 			t.Errorf("a request with a proxy's %s is local", name)
 		}
 	}
@@ -109,7 +112,8 @@ func TestLocalCallerNeedsTheCredentialForProfiles(t *testing.T) {
 		request, response := httptest.NewRequest(http.MethodGet, "http://127.0.0.1:7401/debug/pprof/heap", nil), httptest.NewRecorder()
 		request.RemoteAddr = "127.0.0.1:1234"
 		request.Header.Set("Authorization", authorization)
-		if handler.ServeHTTP(response, request); response.Code != expected {
+		handler.ServeHTTP(response, request)
+		if response.Code != expected {
 			t.Errorf("the authorization %q has status %d, expected %d", authorization, response.Code, expected)
 		}
 	}

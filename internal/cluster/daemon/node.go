@@ -115,7 +115,8 @@ func (d *daemon) waitForHandOver(ctx context.Context, drain func(done func())) {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	drain(cancel)
-	if <-ctx.Done(); ctx.Err() == context.DeadlineExceeded {
+	<-ctx.Done()
+	if ctx.Err() == context.DeadlineExceeded {
 		d.Logger.Warn("the handover did not finish", "timeout", handOverTimeout)
 	}
 }

@@ -64,7 +64,8 @@ func TestOrdererAnnouncesOnlyACurrentListAndOnlyToItsProvers(t *testing.T) {
 	announcer := &revocationAnnouncer{network: network}
 	requireRecipients := func(expected ...string) {
 		t.Helper()
-		if slices.Sort(network.recipients); !slices.Equal(network.recipients, expected) {
+		slices.Sort(network.recipients)
+		if !slices.Equal(network.recipients, expected) {
 			t.Errorf("the list went to %v, expected %v", network.recipients, expected)
 		}
 		network.recipients = nil

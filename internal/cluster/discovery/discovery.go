@@ -110,7 +110,8 @@ func (s *Service) SearchOrderers(config *wire.Config) {
 	heardCount, otherCount := 0, 0
 	for name, wasHeard := range s.wasHeard {
 		if name != s.name {
-			if otherCount++; wasHeard.Swap(false) {
+			otherCount++
+			if wasHeard.Swap(false) {
 				heardCount++
 			}
 		}

@@ -80,7 +80,8 @@ func TestOrderersAreFoundThroughOneProver(t *testing.T) {
 		for _, orderer := range config.GetOrderers()[:heardCount] {
 			service.HandleMessage(wire.Peer{Name: orderer.GetName(), Role: wire.RoleOrderer}, &wire.OrdererHeartbeat{})
 		}
-		if service.SearchOrderers(config); node.requestCount != expected {
+		service.SearchOrderers(config)
+		if node.requestCount != expected {
 			t.Errorf("with %d orderers heard, a search made %d requests, expected %d", heardCount, node.requestCount, expected)
 		}
 	}

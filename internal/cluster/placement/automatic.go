@@ -32,7 +32,8 @@ func StepAutomaticMoves(config *wire.Config, survey *Survey, excluded []string) 
 		case isSurveyed:
 			advanceMove(config, shard, &survey.observations[shard], excluded)
 		}
-		if current = config.GetPlacements()[shard]; IsAutomatic(current) && !isRepairing(current) {
+		current = config.GetPlacements()[shard]
+		if IsAutomatic(current) && !isRepairing(current) {
 			moveCount++
 		}
 	}

@@ -22,11 +22,13 @@ func TestSuccessorOfADeadNode(t *testing.T) {
 			config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: node, Zone: node[:1]})
 		}
 		config.Nodes[0].Presence = wire.Presence_PRESENCE_DEAD
-		if StepAutomaticMoves(config, nil, test.excluded); !slices.Equal(config.GetPlacements()[0].GetLearners(), test.expected) {
+		StepAutomaticMoves(config, nil, test.excluded)
+		if !slices.Equal(config.GetPlacements()[0].GetLearners(), test.expected) {
 			t.Errorf("%s: the placement is %v, expected the learners %v", name, config.GetPlacements()[0], test.expected)
 		}
 		config.Nodes[0].Presence = wire.Presence_PRESENCE_PRESENT
-		if StepAutomaticMoves(config, nil, nil); IsMoving(config.GetPlacements()[0]) || !slices.Contains(config.GetPlacements()[0].GetReplicas(), "a1") {
+		StepAutomaticMoves(config, nil, nil)
+		if IsMoving(config.GetPlacements()[0]) || !slices.Contains(config.GetPlacements()[0].GetReplicas(), "a1") {
 			t.Errorf("%s: after the return of a1 the placement is %v, expected no move", name, config.GetPlacements()[0])
 		}
 	}

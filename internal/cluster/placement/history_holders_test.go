@@ -65,7 +65,8 @@ func TestHistoryHolderOutlastsALaterMoveAndDelaysItsOwnRemoval(t *testing.T) {
 	view := newSingleShardView(&wire.Placement{Replicas: []string{"a", "b", "c"}, HistoryHolders: []string{"d"}})
 	config := view.Config
 	chain.FindNode(config, "c").Presence = wire.Presence_PRESENCE_DEAD
-	if StepAutomaticMoves(config, nil, []string{"e"}); !slices.Equal(config.GetPlacements()[0].GetLearners(), []string{"d"}) {
+	StepAutomaticMoves(config, nil, []string{"e"})
+	if !slices.Equal(config.GetPlacements()[0].GetLearners(), []string{"d"}) {
 		t.Fatalf("the placement is %v, expected the learner d", config.GetPlacements()[0])
 	}
 	chain.FindNode(config, "c").Presence, chain.FindNode(config, "d").Draining = wire.Presence_PRESENCE_PRESENT, true

@@ -55,7 +55,8 @@ func CallAtConfigVersion(ctx context.Context, call func(context.Context) error) 
 		callContext, info := connect.NewClientContext(ctx)
 		info.RequestHeader().Set(rpc.ConfigVersionHeader, version)
 		err := call(callContext)
-		if version = info.ResponseHeader().Get(rpc.ConfigVersionHeader); connect.CodeOf(err) != connect.CodeAborted || version == "" || attempt == maxChangeAttempts {
+		version = info.ResponseHeader().Get(rpc.ConfigVersionHeader)
+		if connect.CodeOf(err) != connect.CodeAborted || version == "" || attempt == maxChangeAttempts {
 			return err
 		}
 	}

@@ -26,7 +26,8 @@ var blockLossesTarget = configTarget{kind: "block losses"}
 // change. Otherwise it sets the response's WaitingFor, or returns the refusal.
 func (s *Service) discardLostBlocks(ctx context.Context, lostNames []string, retire func() error, response *pollardv1.RecoverClusterResponse) error {
 	recovery, obstacle, err := s.prepareSubstitutes(ctx, lostNames)
-	if response.WaitingFor = obstacle; err != nil || obstacle != "" {
+	response.WaitingFor = obstacle
+	if err != nil || obstacle != "" {
 		return convertSubstitutionError(ctx, err)
 	}
 	if err := retire(); err != nil {

@@ -181,7 +181,8 @@ func (m *model) Propose(command *wire.Command, done func(error)) {
 		if !m.isChangeIndexPaused {
 			m.resumeChangeIndex()
 		}
-		if m.checkCopies(); m.drawOneIn(4) {
+		m.checkCopies()
+		if m.drawOneIn(4) {
 			err = chain.ErrConflict
 		}
 	}

@@ -136,7 +136,8 @@ func TestNoOpCallsThatOverlapShareOneRecord(t *testing.T) {
 	firstVersion := f.model.view.Config.GetVersion()
 	requireNoError(t, reversibleCalls["drain"](t.Context(), f, true))
 	config := proto.CloneOf(f.model.view.Config)
-	if requireNoError(t, f.service.recordNoOp(t.Context(), config, newProcessTarget("node-1"), firstVersion)); !proto.Equal(config, f.model.view.Config) {
+	requireNoError(t, f.service.recordNoOp(t.Context(), config, newProcessTarget("node-1"), firstVersion))
+	if !proto.Equal(config, f.model.view.Config) {
 		t.Errorf("a call that began at version %d proposes %v, expected no second record", firstVersion, config.GetLastNoOpCall())
 	}
 }

@@ -174,7 +174,8 @@ func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
 		addNode(t, service, newModelNode(3, 0))
 		for stepCount := range 5 {
 			progress, err := service.Rebalance(t.Context(), nil)
-			if requireNoError(t, err); stepCount > 0 && len(progress.GetWaitingFor()) != placement.MaxCopiesPerNode {
+			requireNoError(t, err)
+			if stepCount > 0 && len(progress.GetWaitingFor()) != placement.MaxCopiesPerNode {
 				t.Fatalf("progress is %v, expected %d moves that wait for node-4", progress, placement.MaxCopiesPerNode)
 			}
 		}

@@ -158,7 +158,8 @@ func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Surv
 	if err := survey.CheckSurvivors(); err != nil {
 		return err
 	}
-	if response.MissingReplacements = survey.ListMissingReplacements(); len(response.GetMissingReplacements()) > 0 {
+	response.MissingReplacements = survey.ListMissingReplacements()
+	if len(response.GetMissingReplacements()) > 0 {
 		return nil
 	}
 	progress, err := s.readLocationProgress(ctx, survey.GetConfig())

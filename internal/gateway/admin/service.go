@@ -120,7 +120,8 @@ func (s *Service) stepTarget(ctx context.Context, target configTarget, action st
 			}
 		}
 		// If an earlier attempt proposed a change, target has changed during this call, which needs no other record.
-		if hasProposedChange = hasProposedChange || isChange; isDone && !hasProposedChange {
+		hasProposedChange = hasProposedChange || isChange
+		if isDone && !hasProposedChange {
 			if err := s.recordNoOp(ctx, config, target, firstVersion); err != nil {
 				return nil, err
 			}

@@ -56,7 +56,8 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 	if limit := token.GetRateLimit(); caller.RateLimit != 0 && (limit == 0 || limit > caller.RateLimit) && !caller.IsUnrestricted() {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q has a rate limit, so rateLimit must be 1 to %d", caller.Name, caller.RateLimit)
 	}
-	if token.Hash = request.GetSecretHash(); len(token.Hash) == 0 {
+	token.Hash = request.GetSecretHash()
+	if len(token.Hash) == 0 {
 		response.Secret, token.Hash = GenerateSecret()
 	}
 	// A repeated creation is not recorded as a no-op call, with which a token could delay its own revocation.

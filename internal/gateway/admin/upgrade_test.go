@@ -44,7 +44,8 @@ func TestUpgradeFinishesOnlyOnceEveryProcessIsNew(t *testing.T) {
 		}
 	}
 	lowered := proto.CloneOf(m.view.Config)
-	if lowered.ActiveVersion = 4; m.view.ValidateConfigChange(lowered) == nil {
+	lowered.ActiveVersion = 4
+	if m.view.ValidateConfigChange(lowered) == nil {
 		t.Error("the chain accepts a lower active version")
 	}
 }

@@ -32,7 +32,8 @@ func TestUpgradeWaitsForNodesThatHaveNotConfirmedIt(t *testing.T) {
 		for range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			_, err := service.FinishUpgrade(ctx, &pollardv1.FinishUpgradeRequest{})
-			if cancel(); err == nil || connect.CodeOf(err) != connect.CodeUnavailable {
+			cancel()
+			if err == nil || connect.CodeOf(err) != connect.CodeUnavailable {
 				t.Fatalf("FinishUpgrade with a timeout of 1 s returned %v, expected unavailable", err)
 			}
 		}
@@ -54,7 +55,8 @@ func TestRepeatedUpgradeCountsItsWaitFromTheActivation(t *testing.T) {
 			service.Changes = &m.changes
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			_, err := service.FinishUpgrade(ctx, &pollardv1.FinishUpgradeRequest{})
-			if cancel(); (err == nil) != isSuccessExpected {
+			cancel()
+			if (err == nil) != isSuccessExpected {
 				t.Errorf("FinishUpgrade returned %v, expected success to be %t", err, isSuccessExpected)
 			}
 		}

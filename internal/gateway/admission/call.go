@@ -153,18 +153,18 @@ func (c *Call) End() {
 func (c *Call) ChargeError(unreadBytes int64) {
 	c.End()
 	if c.account != nil && c.holdShare(classDelayed) {
-		c.chargeWaste(Waste{IsWholeCall: true, FailedBytes: max(c.requestBytes.Load(), unreadBytes)})
+		c.chargeWaste(WastedWork{IsWholeCall: true, FailedBytes: max(c.requestBytes.Load(), unreadBytes)})
 	}
 }
 
 // ChargeWaste charges waste to the caller's token. If that wastes too much, the call's next TakeDelay is positive.
-func ChargeWaste(ctx context.Context, waste Waste) {
-	if waste != (Waste{}) {
+func ChargeWaste(ctx context.Context, waste WastedWork) {
+	if waste != (WastedWork{}) {
 		getCall(ctx).chargeWaste(waste)
 	}
 }
 
-func (c *Call) chargeWaste(waste Waste) {
+func (c *Call) chargeWaste(waste WastedWork) {
 	waste.isInline = c.isInline
 	if delay := c.controller.policy.ChargeWaste(time.Now(), c.token, waste); delay > 0 {
 		c.controller.CountLimit(CauseWaste)
@@ -383,7 +383,8 @@ func (c *Call) countReadElements(count int) {
 func AdmitOperations(ctx context.Context, count int, extendPrefix func(int) int) Decision {
 	c := getCall(ctx)
 	decision := c.controller.policy.AdmitOperations(time.Now(), c.token, count, extendPrefix)
-	if c.endLargeRequest(); decision.Count < count {
+	c.endLargeRequest()
+	if decision.Count < count {
 		c.controller.CountLimit(decision.Cause)
 	}
 	return decision

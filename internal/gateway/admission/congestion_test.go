@@ -108,7 +108,8 @@ func TestOnlyALastingBacklogInTheSocketShedsReadsBelowTheirGuaranteedRate(t *tes
 	} {
 		shedCount := 0
 		for range step.duration / time.Millisecond {
-			if now = now.Add(time.Millisecond); p.ShouldShed(now, Token{}, ClassLookup, step.queueDelay) {
+			now = now.Add(time.Millisecond)
+			if p.ShouldShed(now, Token{}, ClassLookup, step.queueDelay) {
 				shedCount++
 			}
 		}

@@ -107,7 +107,8 @@ func TestShortageOfCPURefusesOnlyTheHeaviestToken(t *testing.T) {
 				continue
 			}
 			shedder.recordWork(now, loads[name], float64(count))
-			if backlog += count; millisecond >= millisecondCount/2 {
+			backlog += count
+			if millisecond >= millisecondCount/2 {
 				admitted[name] += count
 			}
 		}

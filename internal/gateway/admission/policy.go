@@ -10,7 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/congestion"
 )
 
-// Waste is the CPU time that a token's calls take without a result. These are its estimated costs.
+// Wasted work is the CPU time that a token's calls take without a result. These are its estimated costs.
 const (
 	failedCallCost       = 100 * time.Microsecond
 	failedInlineCallCost = 5 * time.Microsecond
@@ -99,7 +99,7 @@ type Meter struct {
 //   - Memory: every call, request, page and open operation holds bytes of one budget (memoryShare).
 //   - Rate: a token may have a configured limit.
 //   - CPU: while calls, goroutines or admitted requests wait too long, the heaviest tokens' reads and then their operations are refused (loadShedder).
-//   - Surges: beside other tokens, a token gets far more than its usual rate only from spare capacity (surgeLimiter).
+//   - Surges: beside other tokens, a token gets far more than its average rate only from spare capacity (surgeLimiter).
 //   - Waste: a refusal is quick, but not free. A token that wastes over wasteRatio of the node gets its refusals
 //     and the receipts of its resends later, which slows a caller that repeats them in a loop.
 type Policy struct {
@@ -228,7 +228,8 @@ func (p *Policy) AdmitReads(now time.Time, token Token, class Class, count int, 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	reads.refill(now, rate)
-	if retryAfter = reads.computeWait(rate-float64(count), rate); retryAfter == 0 || isForced {
+	retryAfter = reads.computeWait(rate-float64(count), rate)
+	if retryAfter == 0 || isForced {
 		reads.deficit += float64(count)
 	}
 	return retryAfter
@@ -273,7 +274,8 @@ func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPr
 	}
 	p.operationShedder.recordWork(now, &payer.operationLoad, float64(decision.Count))
 	p.surges.recordOperations(now, &payer.surge, decision.Count, p.hasOtherPayer(now, payer))
-	if payer.operations.deficit += float64(decision.Count); rate == 0 {
+	payer.operations.deficit += float64(decision.Count)
+	if rate == 0 {
 		payer.operations = bucket{}
 	} else if decision.Count < count {
 		decision.RetryAfter = payer.operations.computeWait(max(rate-float64(count-decision.Count), 0), rate)
@@ -323,8 +325,8 @@ func (p *Policy) HasPayments(now time.Time) bool {
 	return now.Sub(p.lastPaymentTime) < activityWindow
 }
 
-// Waste is the work of one call or batch that had no result.
-type Waste struct {
+// WastedWork is the work of one call or batch that had no result.
+type WastedWork struct {
 	// IsWholeCall is set if a unary call had no other result.
 	IsWholeCall bool
 	// isInline is set for a call without a goroutine.
@@ -336,13 +338,13 @@ type Waste struct {
 }
 
 // Add adds the counts of other.
-func (w *Waste) Add(other Waste) {
+func (w *WastedWork) Add(other WastedWork) {
 	w.RefusedCount += other.RefusedCount
 	w.ResentCount += other.ResentCount
 }
 
 // ChargeWaste records waste, and returns for how long its caller should be delayed.
-func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Duration {
+func (p *Policy) ChargeWaste(now time.Time, token Token, waste WastedWork) time.Duration {
 	payer := p.getAccount(token.Name)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -361,8 +363,8 @@ func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Durat
 	if p.computeWasteDelay(now, payer) < maxWasteDelay {
 		payer.waste.deficit += cost.Seconds()
 	}
-	// Resends must not raise the usual rate, and with it the next burst.
-	payer.surge.usualRate = max(payer.surge.usualRate-float64(waste.ResentCount)/usualRateWindow.Seconds(), 0)
+	// Resends must not raise the average rate, and with it the next burst.
+	payer.surge.averageRate = max(payer.surge.averageRate-float64(waste.ResentCount)/averageRateWindow.Seconds(), 0)
 	delay := min(p.computeWasteDelay(now, payer), maxDelayFactor*cost, maxWasteDelay)
 	if delay > 0 {
 		payer.surge.refusalTime, p.delayEndTimes[payer] = now, now.Add(delay)
@@ -379,5 +381,5 @@ func (p *Policy) computeWasteDelay(now time.Time, payer *account) time.Duration 
 		rate = min(rate, wasteRatio*p.coreCount)
 	}
 	payer.waste.refill(now, rate)
-	return payer.waste.computeWait(wasteBurstPerCore.Seconds()*p.coreCount+payer.surge.usualRate*resendBurst.Seconds()*resentOperationCost.Seconds(), rate)
+	return payer.waste.computeWait(wasteBurstPerCore.Seconds()*p.coreCount+payer.surge.averageRate*resendBurst.Seconds()*resentOperationCost.Seconds(), rate)
 }

@@ -125,7 +125,8 @@ func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
 			if millisecond%100 == 0 {
 				rate, windowCount = windowCount/100, 0
 			}
-			if windowCount += test.other + count; millisecond >= 20_000 {
+			windowCount += test.other + count
+			if millisecond >= 20_000 {
 				admittedCount += count
 			}
 		}
@@ -162,7 +163,7 @@ func TestSurgeOfFullBatchesGetsAFractionOfTheAllowance(t *testing.T) {
 			p.AdmitOperations(now, Token{Name: "other"}, 1, keepPrefix)
 			admittedCount += p.AdmitOperations(now, Token{}, batchSize, keepPrefix).Count
 		}
-		// The first burst counts as a usual rate.
+		// The first burst counts as a average rate.
 		if rate := admittedCount / seconds; rate < expected || rate > expected*3/2 {
 			t.Errorf("batches of %d get %d operations a second, expected little more than %d", batchSize, rate, expected)
 		}
@@ -183,7 +184,7 @@ func TestNodeReadsFewLargeBatchesAtOnceBesideAnotherToken(t *testing.T) {
 }
 
 // runLoop returns how many times one caller repeats waste in 1,000 s if it does so as soon as it is answered.
-func runLoop(p *Policy, waste Waste, hasOtherPayer bool) (callCount int) {
+func runLoop(p *Policy, waste WastedWork, hasOtherPayer bool) (callCount int) {
 	for now := testStart; now.Sub(testStart) < 1000*time.Second; callCount++ {
 		if hasOtherPayer {
 			p.AdmitOperations(now, Token{Name: "other"}, 1, keepPrefix)
@@ -197,7 +198,7 @@ func runLoop(p *Policy, waste Waste, hasOtherPayer bool) (callCount int) {
 func TestTokenThatIsAloneResendsWithoutDelay(t *testing.T) {
 	p := newIdlePolicy()
 	for range 10_000 {
-		if delay := p.ChargeWaste(testStart, Token{}, Waste{IsWholeCall: true, ResentCount: 1}); delay > 0 {
+		if delay := p.ChargeWaste(testStart, Token{}, WastedWork{IsWholeCall: true, ResentCount: 1}); delay > 0 {
 			t.Fatalf("a resend is delayed by %s", delay)
 		}
 	}
@@ -206,15 +207,15 @@ func TestTokenThatIsAloneResendsWithoutDelay(t *testing.T) {
 func TestWasteIsLimitedToAShareOfTheCores(t *testing.T) {
 	// The limit is half a core for 1,000 s, or four thirds for a token that is alone.
 	for _, test := range []struct {
-		waste         Waste
+		waste         WastedWork
 		hasOtherPayer bool
 		expected      int
 	}{
-		{Waste{RefusedCount: 8000}, true, 500_000 / 8},
-		{Waste{RefusedCount: 20_000}, false, 1_333_333 / 20},
-		{Waste{ResentCount: 8000}, true, 500_000 / 512},
-		{Waste{ResentCount: 8000}, false, 100_000},
-		{Waste{RefusedCount: 4000}, true, 100_000},
+		{WastedWork{RefusedCount: 8000}, true, 500_000 / 8},
+		{WastedWork{RefusedCount: 20_000}, false, 1_333_333 / 20},
+		{WastedWork{ResentCount: 8000}, true, 500_000 / 512},
+		{WastedWork{ResentCount: 8000}, false, 100_000},
+		{WastedWork{RefusedCount: 4000}, true, 100_000},
 	} {
 		if actual := runLoop(newIdlePolicy(), test.waste, test.hasOtherPayer); actual < test.expected*99/100 || actual > test.expected*101/100 {
 			t.Errorf("%+v gets %d calls", test, actual)
@@ -224,7 +225,7 @@ func TestWasteIsLimitedToAShareOfTheCores(t *testing.T) {
 
 func TestWasteOfManyTokensLeavesCoresForOthers(t *testing.T) {
 	const duration = 10 * time.Second
-	p, waste := newIdlePolicy(), Waste{RefusedCount: 8000}
+	p, waste := newIdlePolicy(), WastedWork{RefusedCount: 8000}
 	var nextCallTimes [8]time.Time
 	var wastedTime time.Duration
 	for now := testStart; now.Sub(testStart) < duration; now = now.Add(time.Millisecond) {
@@ -240,7 +241,7 @@ func TestWasteOfManyTokensLeavesCoresForOthers(t *testing.T) {
 		t.Errorf("the tokens waste %.0f%% of the cores, expected at most 50%%", 100*ratio)
 	}
 	// A token that has wasted nothing keeps its burst.
-	if delay := p.ChargeWaste(testStart.Add(duration), Token{Name: "other"}, Waste{ResentCount: 1000}); delay > 0 {
+	if delay := p.ChargeWaste(testStart.Add(duration), Token{Name: "other"}, WastedWork{ResentCount: 1000}); delay > 0 {
 		t.Errorf("the resends of another token are delayed by %s, expected no delay", delay)
 	}
 }

@@ -113,7 +113,8 @@ func TestCallHoldsMemoryForItsHeaders(t *testing.T) {
 	_, call := controller.NewCall(t.Context())
 	err := call.Admit(Token{}, ClassLookup, maps.All(http.Header{"Baggage": {strings.Repeat("x", valueBytes)}}))
 	heldBytes := controller.policy.memory.usedBytes.Load()
-	if call.End(); err != nil || heldBytes < callBytes+valueBytes || controller.policy.memory.usedBytes.Load() != 0 {
+	call.End()
+	if err != nil || heldBytes < callBytes+valueBytes || controller.policy.memory.usedBytes.Load() != 0 {
 		t.Errorf("the call held %d bytes with error %v, expected over %d until its end", heldBytes, err, callBytes+valueBytes)
 	}
 }

@@ -21,16 +21,16 @@ const (
 	// From these waits for a core and for a prover, there is no capacity to spare.
 	spareCoreWait, spareProverWait = 2 * time.Millisecond, 40 * time.Millisecond
 
-	// usualRateWindow is the time constant of a token's usual rate.
-	usualRateWindow = 5 * time.Second
-	// usualRateFactor covers the load that a token moves to this node when another fails.
-	usualRateFactor = 2
+	// averageRateWindow is the time constant of a token's average rate.
+	averageRateWindow = 5 * time.Second
+	// averageRateFactor covers the load that a token moves to this node when another fails.
+	averageRateFactor = 2
 )
 
 // surgeLimiter keeps a token's sudden load from delaying the payments of others. The loadShedder and the shards refuse
 // only at saturation, at which point every payment is already slow.
 //
-// While another token pays, a token may submit usualRateFactor times its usual rate, plus an allowance. That is the node's
+// While another token pays, a token may submit averageRateFactor times its average rate, plus an allowance. That is the node's
 // whole capacity while cores and provers are free, so a step in load that fits is not refused. It shrinks while they are
 // not. A rate becomes usual only once the node has taken all of it for seconds, so a flood never does.
 type surgeLimiter struct {
@@ -44,8 +44,8 @@ type surgeLimiter struct {
 type tokenSurge struct {
 	// operations may be overdrawn by one batch.
 	operations bucket
-	// usualRate is a moving average of the operations per second, as of updateTime. newCount have been admitted since.
-	usualRate, newCount     float64
+	// averageRate is a moving average of the operations per second, as of updateTime. newCount have been admitted since.
+	averageRate, newCount   float64
 	updateTime, refusalTime time.Time
 }
 
@@ -55,10 +55,11 @@ func (s *surgeLimiter) adjustAllowance(now time.Time, meter Meter) {
 	if elapsed < surgeWindow {
 		return
 	}
-	switch s.windowStart = now; {
-	case elapsed < usualRateWindow && (meter.GetCoreWait() >= spareCoreWait || meter.GetProverWait() >= spareProverWait):
+	s.windowStart = now
+	switch {
+	case elapsed < averageRateWindow && (meter.GetCoreWait() >= spareCoreWait || meter.GetProverWait() >= spareProverWait):
 		s.allowance = max(surgeDecrease*s.allowance, minSurgePerCore*s.coreCount)
-	case now.Sub(s.refusalTime) < usualRateWindow:
+	case now.Sub(s.refusalTime) < averageRateWindow:
 		s.allowance = min(surgeIncrease*s.allowance, maxSurgePerCore*s.coreCount)
 	default:
 		s.allowance = initialSurgePerCore * s.coreCount
@@ -66,20 +67,20 @@ func (s *surgeLimiter) adjustAllowance(now time.Time, meter Meter) {
 }
 
 func (s *surgeLimiter) refill(now time.Time, token *tokenSurge) {
-	token.operations.refill(now, usualRateFactor*token.usualRate+s.allowance)
+	token.operations.refill(now, averageRateFactor*token.averageRate+s.allowance)
 }
 
 // isExceeded reports whether the token has used up its limit. The caller then refuses or delays its operations.
 func (s *surgeLimiter) isExceeded(now time.Time, token *tokenSurge) bool {
 	s.refill(now, token)
-	if token.operations.deficit <= token.usualRate+surgeBurstPerCore*s.coreCount {
+	if token.operations.deficit <= token.averageRate+surgeBurstPerCore*s.coreCount {
 		return false
 	}
 	s.refusalTime, token.refusalTime = now, now
 	return true
 }
 
-// recordOperations counts admitted operations. The usual rate stays constant for a second after a refusal. Beside another
+// recordOperations counts admitted operations. The average rate stays constant for a second after a refusal. Beside another
 // token it follows at most the rate that the least allowance admits, since a flood is admitted until its effect shows.
 func (s *surgeLimiter) recordOperations(now time.Time, token *tokenSurge, count int, hasOtherPayer bool) {
 	isLimited := now.Sub(token.refusalTime) <= time.Second
@@ -90,10 +91,10 @@ func (s *surgeLimiter) recordOperations(now time.Time, token *tokenSurge, count 
 	if elapsed := now.Sub(token.updateTime); elapsed >= surgeWindow {
 		rate := token.newCount / elapsed.Seconds()
 		if hasOtherPayer {
-			rate = min(rate, usualRateFactor*token.usualRate+minSurgePerCore*s.coreCount)
+			rate = min(rate, averageRateFactor*token.averageRate+minSurgePerCore*s.coreCount)
 		}
 		if !isLimited {
-			token.usualRate = rate + (token.usualRate-rate)*math.Exp(-float64(elapsed)/float64(usualRateWindow))
+			token.averageRate = rate + (token.averageRate-rate)*math.Exp(-float64(elapsed)/float64(averageRateWindow))
 		}
 		token.newCount, token.updateTime = 0, now
 	}

@@ -75,7 +75,8 @@ func (a *Authenticator) updateIndex(config *wire.Config) *tokenIndex {
 		if holder == nil || holder.ID != id || !proto.Equal(holder.token, token) {
 			holder = newCaller(a, token, id)
 		}
-		if index.callers[hash] = holder; !holder.expiresAt.IsZero() {
+		index.callers[hash] = holder
+		if !holder.expiresAt.IsZero() {
 			index.expiring = append(index.expiring, holder)
 		}
 	}
@@ -127,7 +128,8 @@ func (a *Authenticator) findCaller(hash tokenHash) *Caller {
 // blocks. After ErrUnseenToken, only AuthenticateCaller can decide.
 func (a *Authenticator) IdentifyCaller(authorization string) (*Caller, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
+	token = strings.TrimSpace(token)
+	if token == "" || !strings.EqualFold(scheme, "Bearer") {
 		return nil, errMissingToken
 	}
 	var scratch [128]byte // It saves the allocation of a copy of the token.

@@ -38,7 +38,8 @@ func (t *messageTable) appendMessage(buffer []byte, address unsafe.Pointer) []by
 		if field.isOptional && *(*unsafe.Pointer)(fieldAddress) == nil {
 			continue
 		}
-		if buffer = field.append(append(buffer, field.prefix...), fieldAddress); buffer == nil {
+		buffer = field.append(append(buffer, field.prefix...), fieldAddress)
+		if buffer == nil {
 			return nil
 		}
 	}
@@ -55,7 +56,8 @@ func appendList[T any](buffer []byte, list []T, appendElement appendFunc[T]) []b
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		if buffer = appendElement(buffer, element); buffer == nil {
+		buffer = appendElement(buffer, element)
+		if buffer == nil {
 			return nil
 		}
 	}

@@ -122,7 +122,8 @@ func scanList[T any](text []byte, list *[]T, scanElement scanFunc[T]) []byte {
 func (e *enumTable) scanValue(text []byte, number *int32) []byte {
 	name, rest := cutString(text)
 	var isKnown bool
-	if *number, isKnown = e.numbers[string(name)]; !isKnown {
+	*number, isKnown = e.numbers[string(name)]
+	if !isKnown {
 		return nil
 	}
 	return rest
@@ -130,7 +131,8 @@ func (e *enumTable) scanValue(text []byte, number *int32) []byte {
 
 func scanBool(text []byte, value *bool) []byte {
 	text = skipWhitespace(text)
-	if *value = bytes.HasPrefix(text, []byte("true")); *value {
+	*value = bytes.HasPrefix(text, []byte("true"))
+	if *value {
 		return text[len("true"):]
 	}
 	if bytes.HasPrefix(text, []byte("false")) {
@@ -188,7 +190,8 @@ func scanInteger[T uint32 | uint64 | int64](text []byte, value *T) []byte {
 
 // skipByte consumes whitespace and then expected.
 func skipByte(text []byte, expected byte) []byte {
-	if text = skipWhitespace(text); len(text) == 0 || text[0] != expected {
+	text = skipWhitespace(text)
+	if len(text) == 0 || text[0] != expected {
 		return nil
 	}
 	return text[1:]

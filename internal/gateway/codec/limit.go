@@ -157,14 +157,16 @@ func (c *elementCounter) countJSON(data []byte) {
 			}
 			lastString = data[start:min(index, len(data))]
 		case '{', '[':
-			if depth++; depth > maxJSONDepth {
+			depth++
+			if depth > maxJSONDepth {
 				c.excess = connect.Errorf(connect.CodeInvalidArgument, "the request is nested more than %d levels deep", maxJSONDepth)
 				return
 			}
 			open[depth] = container{name: lastString, isArray: next == '['}
 			fallthrough
 		case ',':
-			if open[depth].size++; open[depth].isArray {
+			open[depth].size++
+			if open[depth].isArray {
 				c.addElements(1, depth > 2)
 			}
 		case '}', ']':

@@ -137,7 +137,8 @@ func linkGroup(group []block.Operation, errs []error, isUnterminated bool, shard
 		err = block.ValidateGroup(group, shardCount)
 	}
 	for position := range group {
-		if errs[position] = cmp.Or(errs[position], err); err == nil {
+		errs[position] = cmp.Or(errs[position], err)
+		if err == nil {
 			details := *group[position].GetDetails()
 			details.Link, group[position].Details = block.Link{Index: uint8(position), Count: uint8(len(group))}, &details
 		}

@@ -69,7 +69,8 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 	if err := cmp.Or(parseLabels(transfer, operation.Details), parseAmountFlags(transfer, operation), parseTarget(transfer, operation)); err != nil {
 		return err
 	}
-	if parseCredits(transfer, operation); len(operation.Details.Legs) == len(transfer.GetCredits()) {
+	parseCredits(transfer, operation)
+	if len(operation.Details.Legs) == len(transfer.GetCredits()) {
 		return nil
 	}
 	if len(operation.Details.Legs) == 0 {

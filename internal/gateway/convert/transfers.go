@@ -10,7 +10,8 @@ import (
 // BuildRequest is the inverse of ParseTransfer, for an operation of any kind.
 func (b *ReceiptBuilder) BuildRequest(operation *block.Operation) *pollardv1.Transfer {
 	transfer := new(pollardv1.Transfer)
-	if b.FillTransfer(transfer, operation); operation.Kind == block.KindCapture && operation.Amount == 0 {
+	b.FillTransfer(transfer, operation)
+	if operation.Kind == block.KindCapture && operation.Amount == 0 {
 		transfer.WholeHold = new(true)
 	}
 	return transfer

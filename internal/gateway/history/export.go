@@ -112,7 +112,8 @@ func (e *exporter) startAsset(ctx context.Context) (err error) {
 
 func (e *exporter) sendGeneration(ctx context.Context) error {
 	shardCount := e.service.ledger.ShardCount
-	switch e.index = slices.Min(e.accounts.FirstIndexes); {
+	e.index = slices.Min(e.accounts.FirstIndexes)
+	switch {
 	case e.firstID.Generation(shardCount) > e.accounts.Generation:
 		return nil
 	case e.firstID.Generation(shardCount) == e.accounts.Generation:
@@ -186,7 +187,8 @@ func (e *exporter) fillResponse(ctx context.Context, ranges []*shardRange) ([]*s
 	}
 	defer release()
 	for ; max(len(e.response.Accounts), len(e.response.Ids)) < admission.MaxBatchSize; e.index++ {
-		if ranges = slices.DeleteFunc(ranges, func(r *shardRange) bool { return !r.decoder.HasNext() }); len(ranges) == 0 {
+		ranges = slices.DeleteFunc(ranges, func(r *shardRange) bool { return !r.decoder.HasNext() })
+		if len(ranges) == 0 {
 			break
 		}
 		for _, r := range ranges {

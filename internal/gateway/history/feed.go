@@ -106,7 +106,8 @@ func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersR
 func (f *feed) catchUp(ctx context.Context) error {
 	for target := f.service.ledger.Chain.View().Height; f.height < target; {
 		err := f.sendBlocks(ctx, min(target, f.height+maxFeedRecords))
-		if admission.ReleaseData(ctx); admission.IsMemoryError(err) {
+		admission.ReleaseData(ctx)
+		if admission.IsMemoryError(err) {
 			err = admission.WaitAfterRefusal(ctx)
 		}
 		if err != nil {
@@ -157,7 +158,8 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 		return err
 	}
 	list, err := decodeEvents(entry, encodedBody, f.filter, f.getCallerNames())
-	if release(); err != nil {
+	release()
+	if err != nil {
 		return err
 	}
 	if entry.Header.Closures != "" && slices.ContainsFunc(list.events, isClosure) {
@@ -188,7 +190,8 @@ func (f *feed) waitForLeaders(ctx context.Context, height block.Height) error {
 		if !isConfirmed {
 			<-attemptContext.Done()
 		}
-		if cancel(); isConfirmed || ctx.Err() != nil {
+		cancel()
+		if isConfirmed || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if err := f.flush(); err != nil {

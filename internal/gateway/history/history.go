@@ -110,7 +110,8 @@ func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawB
 		if err != nil {
 			return nil, err
 		}
-		if size += proto.Size(raw); size > maxRawResponseBytes && index > 0 {
+		size += proto.Size(raw)
+		if size > maxRawResponseBytes && index > 0 {
 			break
 		}
 		response.Blocks = append(response.Blocks, raw)

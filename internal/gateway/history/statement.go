@@ -83,7 +83,8 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	}
 	admission.ChargeRead(ctx, max(len(page.GetEntries()), 1))
 	response := &pollardv1.ListEntriesResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()}
-	if totals.addEntries(page.GetEntries()); page.GetNext() != nil {
+	totals.addEntries(page.GetEntries())
+	if page.GetNext() != nil {
 		response.NextPageToken = pageToken{uint64(height), response.GetGeneration(), page.GetNext(), totals}.encode(request)
 	} else if request.Id == nil && request.Reference == nil && request.ExternalId == nil {
 		if response.Summary, err = s.summarizeStatement(ctx, statement, page, height, totals); err != nil {
@@ -114,7 +115,8 @@ func parseStatementFilter(request *pollardv1.ListEntriesRequest, statement *wire
 	if size := len(request.GetExternalId()); request.ExternalId != nil && (size == 0 || size > block.MaxExternalIDBytes) {
 		return connect.Errorf(connect.CodeInvalidArgument, "externalId has %d bytes, expected 1 to %d", size, block.MaxExternalIDBytes)
 	}
-	if statement.Reference, statement.ExternalId = request.GetReference(), request.GetExternalId(); request.Id == nil {
+	statement.Reference, statement.ExternalId = request.GetReference(), request.GetExternalId()
+	if request.Id == nil {
 		return nil
 	}
 	id, err := convert.ParseID("id", request.GetId())

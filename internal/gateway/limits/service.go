@@ -65,7 +65,8 @@ func (s *Service) SetLimitProfile(ctx context.Context, request *pollardv1.SetLim
 	}
 	height, err := s.changeRules(ctx, request.GetId(), "setting a limit profile", func(config *wire.Config, rules *block.LimitRules) (*block.LimitRules, any, error) {
 		var exists bool
-		if profile.Asset, exists = chain.ListAssets(config).Find(request.GetAsset()); !exists {
+		profile.Asset, exists = chain.ListAssets(config).Find(request.GetAsset())
+		if !exists {
 			return nil, nil, fmt.Errorf("asset %.*q does not exist", convert.MaxQuotedBytes, request.GetAsset())
 		}
 		next, err := rules.WithProfile(profile)

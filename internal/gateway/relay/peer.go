@@ -60,7 +60,8 @@ func startPeer(endpoint string, transport http.RoundTripper, newTLSConfig func()
 				p.isUntrusted.Store(true)
 				p.endCalls()
 			}
-			if p.isReady.Store(err == nil); err != nil {
+			p.isReady.Store(err == nil)
+			if err != nil {
 				logger.Debug("cannot relay to a peer", "endpoint", endpoint, "error", err)
 			}
 		}
@@ -79,7 +80,8 @@ func checkReadiness(ctx context.Context, transport http.RoundTripper, endpoint *
 	if err != nil {
 		return err
 	}
-	if _ = response.Body.Close(); response.TLS != nil {
+	_ = response.Body.Close()
+	if response.TLS != nil {
 		if err := verifyConnection(response.TLS, newTLSConfig()); err != nil {
 			return fmt.Errorf("%w: %w", errUntrusted, err)
 		}

@@ -30,7 +30,8 @@ func TestRelayEndsWithTheTrustInItsPeer(t *testing.T) {
 				GetCondition: func() Condition { return Condition{IsSlow: true, Faster: []string{server.URL}} },
 				NewTLSConfig: func() *tls.Config {
 					config := &tls.Config{RootCAs: x509.NewCertPool()}
-					if config.RootCAs.AddCert(server.Certificate()); isUntrusted.Load() {
+					config.RootCAs.AddCert(server.Certificate())
+					if isUntrusted.Load() {
 						endTrust(config)
 					}
 					return config

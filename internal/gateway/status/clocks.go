@@ -21,7 +21,7 @@ func (s statusBuilder) addClockProblems(orderers []client.OrdererStatus, ownOffs
 		}
 	}
 	const stepFormat = "the orderers' clocks are %s ledger time: "
-	switch remaining := max(ledgertime.StepDelay-step.Age, 0).Round(time.Second); {
+	switch remaining := max(ledgertime.StepoutInterval-step.Age, 0).Round(time.Second); {
 	case step.Size > 0:
 		s.addProblem(stepFormat+"unless they are corrected, expiry and dates follow them in %v", describeOffset(step.Size), remaining)
 	case step.Size < 0:
@@ -36,7 +36,8 @@ func (s statusBuilder) addClockProblems(orderers []client.OrdererStatus, ownOffs
 }
 
 func describeOffset(offset time.Duration) string {
-	if offset = offset.Round(time.Second); offset < 0 {
+	offset = offset.Round(time.Second)
+	if offset < 0 {
 		return offset.Abs().String() + " behind"
 	}
 	return offset.String() + " ahead of"

@@ -41,7 +41,8 @@ func TestStatusNamesWrongClocks(t *testing.T) {
 
 func TestStatusNamesARecordedLeadThatNoOrdererReports(t *testing.T) {
 	status := statusBuilder{view: &chain.View{Clock: &wire.ClockRecord{Lead: 60e6}}, GetStatusResponse: new(pollardv1.GetStatusResponse)}
-	if status.addClockProblems(nil, 0); len(status.GetProblems()) != 1 || !strings.Contains(status.GetProblems()[0], "1m0s behind ledger time") {
+	status.addClockProblems(nil, 0)
+	if len(status.GetProblems()) != 1 || !strings.Contains(status.GetProblems()[0], "1m0s behind ledger time") {
 		t.Errorf("problems are %q, expected the lead of 1 minute", status.GetProblems())
 	}
 }

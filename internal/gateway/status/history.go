@@ -44,7 +44,8 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 		if report == nil {
 			continue
 		}
-		if node.FreeDiskBytes = report.GetFreeBytes(); report.GetUsedBytesPerSecond() > 0 {
+		node.FreeDiskBytes = report.GetFreeBytes()
+		if report.GetUsedBytesPerSecond() > 0 {
 			seconds := min(float64(report.GetFreeBytes())/report.GetUsedBytesPerSecond(), maxDiskForecast.Seconds())
 			node.DiskFullIn = durationpb.New(time.Duration(seconds) * time.Second)
 		}

@@ -58,7 +58,8 @@ func TestShortLivedAPICertificateIsAProblemOnlyInItsLastQuarter(t *testing.T) {
 			CertificateExpiries:           map[string]int64{pki.PublicIdentityFile: now.AddDate(0, 0, test.remainingDays).Unix()},
 			ApiCertificateLifetimeSeconds: int64(test.lifetimeDays) * int64(day.Seconds()),
 		}}}}
-		if status.addCertificates(now); len(status.GetProblems()) != test.expected {
+		status.addCertificates(now)
+		if len(status.GetProblems()) != test.expected {
 			t.Errorf("case %+v has the problems %q", test, status.GetProblems())
 		}
 	}

@@ -139,7 +139,8 @@ func (s statusBuilder) addLostJobs(reports []*wire.ReplicaReport) {
 				senders = append(senders, report.GetNode())
 			}
 		}
-		if slices.Sort(senders); len(senders) > 0 {
+		slices.Sort(senders)
+		if len(senders) > 0 {
 			s.addProblem("%s answers, but receives no jobs from %s", member.GetName(), strings.Join(senders, ", "))
 		}
 	}

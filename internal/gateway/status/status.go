@@ -64,7 +64,8 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 		})
 	})
 	orderers, _ := rpc.AwaitValue(ctx, s.ledger.Chain.GetOrdererStatuses)
-	if surveys.Wait(); ctx.Err() != nil {
+	surveys.Wait()
+	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	genesis, view := s.ledger.Node.Genesis(), s.ledger.Chain.View()
@@ -137,7 +138,8 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 			}
 			shard.Replicas = append(shard.Replicas, replica)
 		}
-		if shard.Problem = describeShardProblem(shard, relay); shard.Problem != "" {
+		shard.Problem = describeShardProblem(shard, relay)
+		if shard.Problem != "" {
 			s.addProblem("shard %d: %s", index, shard.Problem)
 		}
 		for _, replica := range shard.GetReplicas() {

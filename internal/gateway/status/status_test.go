@@ -93,7 +93,8 @@ func TestStatusShowsTheVerifiedUploadIfNoNodeHasReadTheLocation(t *testing.T) {
 	view := &chain.View{Shards: make([]chain.ShardStatus, 1), Config: &wire.Config{History: &wire.HistoryConfig{VerifiedHeight: 54}}}
 	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{Nodes: []*pollardv1.NodeStatus{{Name: "a"}}}}
 	reports := []*wire.ReplicaReport{{Node: "a", Storage: &wire.StorageReport{HistoryError: "it is not mounted"}}}
-	if status.addHistory(reports); status.GetHistory().GetUploadedHeight() != 54 {
+	status.addHistory(reports)
+	if status.GetHistory().GetUploadedHeight() != 54 {
 		t.Errorf("the history is %v, expected the uploaded height 54", status.GetHistory())
 	}
 }

@@ -28,7 +28,7 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 	}
 	response := new(pollardv1.CreateAccountsResponse)
 	receipts, err := runBatchWith(ctx, s, "accounts", accounts, pollardv1.Wait_WAIT_FINAL, s.newAccountParser(ctx),
-		func(b convert.Batch, operations []block.Operation, _ receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+		func(b convert.Batch, operations []block.Operation, _ receipt.Wait) ([]receipt.Receipt, admission.WastedWork) {
 			results := s.runCreations(ctx, operations, func(position int) bool { return accounts[b.Indexes[position]].GetUnique() })
 			for position := range operations {
 				b.Keys[position] = operations[position].Key()

@@ -73,7 +73,7 @@ func admitOperations(ctx context.Context, callerErr error, count int, extendPref
 			Message: fmt.Sprintf("token %q is above its rate limit of %d operations a second", caller.Name, caller.RateLimit),
 		}
 	case decision.Cause == admission.CauseSurge:
-		return 0, convert.NewRefusalError(receipt.RefusalOverloaded, "this token is far above its usual rate")
+		return 0, convert.NewRefusalError(receipt.RefusalOverloaded, "this token is far above its average rate")
 	default:
 		return decision.Count, convert.NewRefusalError(receipt.RefusalOverloaded, "this node is short of CPU")
 	}
@@ -83,7 +83,7 @@ func admitOperations(ctx context.Context, callerErr error, count int, extendPref
 type tally struct {
 	// lastCount is the number of operations that the updates complete.
 	lastCount int
-	waste     admission.Waste
+	waste     admission.WastedWork
 }
 
 // submitOperations routes admitted operations. deliver is called concurrently. It must not block or keep updates.
@@ -113,14 +113,14 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 func runBatch[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
 	parse func(T, *block.Operation) error,
 ) ([]*pollardv1.Receipt, error) {
-	return runBatchWith(ctx, s, field, elements, publicWait, parse, func(_ convert.Batch, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+	return runBatchWith(ctx, s, field, elements, publicWait, parse, func(_ convert.Batch, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.WastedWork) {
 		return s.collectAnswers(ctx, operations, wait)
 	})
 }
 
 // runBatchWith is runBatch with collect in place of collectAnswers.
 func runBatchWith[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
-	parse func(T, *block.Operation) error, collect func(convert.Batch, []block.Operation, receipt.Wait) ([]receipt.Receipt, admission.Waste),
+	parse func(T, *block.Operation) error, collect func(convert.Batch, []block.Operation, receipt.Wait) ([]receipt.Receipt, admission.WastedWork),
 ) ([]*pollardv1.Receipt, error) {
 	if err := cmp.Or(admission.CheckBatchSize(field, len(elements)), s.ledger.WaitUntilWritable(ctx)); err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func runBatchWith[T convert.Element](ctx context.Context, s *Service, field stri
 	}
 	b, operations := admitBatch(ctx, s, elements, parse, auth.ConfirmCaller(ctx, s.ledger), false)
 	var answers []receipt.Receipt
-	var waste admission.Waste
+	var waste admission.WastedWork
 	if len(operations) > 0 {
 		answers, waste = collect(b, operations, wait)
 		s.hideFencedAnswers(ctx, answers)
@@ -144,7 +144,7 @@ func (s *Service) hideFencedAnswers(ctx context.Context, answers []receipt.Recei
 }
 
 // finishBatch charges the waste of a unary call, and returns its receipts.
-func finishBatch(ctx context.Context, b *convert.Batch, answers []receipt.Receipt, waste admission.Waste) []*pollardv1.Receipt {
+func finishBatch(ctx context.Context, b *convert.Batch, answers []receipt.Receipt, waste admission.WastedWork) []*pollardv1.Receipt {
 	waste.RefusedCount += len(b.Refusals)
 	waste.IsWholeCall = waste.RefusedCount+waste.ResentCount == len(b.Keys)+len(b.Refusals)
 	admission.ChargeWaste(ctx, waste)

@@ -19,14 +19,14 @@ type Collector struct {
 
 	mutex sync.Mutex
 	// done is nil once it has been called. answers and waste then belong to it.
-	done      func([]receipt.Receipt, admission.Waste)
+	done      func([]receipt.Receipt, admission.WastedWork)
 	answers   []receipt.Receipt
 	openCount int
-	waste     admission.Waste
+	waste     admission.WastedWork
 }
 
 // startCollector submits operations. It calls done once, on any goroutine, with an answer for each.
-func (s *Service) startCollector(ctx context.Context, operations []block.Operation, wait receipt.Wait, done func([]receipt.Receipt, admission.Waste)) *Collector {
+func (s *Service) startCollector(ctx context.Context, operations []block.Operation, wait receipt.Wait, done func([]receipt.Receipt, admission.WastedWork)) *Collector {
 	answers := make([]receipt.Receipt, len(operations))
 	for index := range operations {
 		answers[index] = receipt.Receipt{Status: receipt.StatusUnknown, Shard: operations[index].Shard(s.ledger.ShardCount)}
@@ -73,9 +73,9 @@ func (c *Collector) Stop() {
 }
 
 // collectAnswers submits operations and returns their answers before the caller's deadline.
-func (s *Service) collectAnswers(ctx context.Context, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+func (s *Service) collectAnswers(ctx context.Context, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.WastedWork) {
 	complete := make(chan struct{})
-	c := s.startCollector(ctx, operations, wait, func([]receipt.Receipt, admission.Waste) { close(complete) })
+	c := s.startCollector(ctx, operations, wait, func([]receipt.Receipt, admission.WastedWork) { close(complete) })
 	timer := time.NewTimer(c.Timeout)
 	defer timer.Stop()
 	select {

@@ -15,7 +15,7 @@ type creationResults struct {
 	answers []receipt.Receipt
 	// readHeight is the greatest height at which the account of an imported or loaded reference was read.
 	readHeight block.Height
-	waste      admission.Waste
+	waste      admission.WastedWork
 }
 
 // runCreations runs the plain creations beside the unique ones. It replaces each unique one in operations with the request

@@ -65,14 +65,14 @@ func (s *Service) StartCreateTransfers(ctx context.Context, request *pollardv1.C
 		return nil, false
 	}
 	b, operations := admitBatch(ctx, s, transfers, s.newTransferParser(ctx, transfers), auth.CheckCaller(ctx), false)
-	finish := func(answers []receipt.Receipt, waste admission.Waste) {
+	finish := func(answers []receipt.Receipt, waste admission.WastedWork) {
 		done(&pollardv1.CreateTransfersResponse{Receipts: finishBatch(ctx, &b, answers, waste)}, nil)
 	}
 	if len(operations) == 0 {
-		finish(nil, admission.Waste{})
+		finish(nil, admission.WastedWork{})
 		return nil, true
 	}
-	return s.startCollector(ctx, operations, wait, func(answers []receipt.Receipt, waste admission.Waste) {
+	return s.startCollector(ctx, operations, wait, func(answers []receipt.Receipt, waste admission.WastedWork) {
 		if !s.ledger.MayBeFenced() {
 			finish(answers, waste)
 			return
@@ -87,7 +87,7 @@ func (s *Service) StartCreateTransfers(ctx context.Context, request *pollardv1.C
 // CancelTransfers implements pollard.v1.LedgerService.
 func (s *Service) CancelTransfers(ctx context.Context, request *pollardv1.CancelTransfersRequest) (*pollardv1.CancelTransfersResponse, error) {
 	receipts, err := runBatchWith(ctx, s, "keys", request.GetKeys(), request.GetWait(), convert.ParseCancellation,
-		func(b convert.Batch, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+		func(b convert.Batch, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.WastedWork) {
 			answers, waste := s.collectAnswers(ctx, operations, wait)
 			s.ledger.HideUnconfirmedClosures(ctx, b.Keys, answers)
 			return answers, waste

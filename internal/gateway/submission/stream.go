@@ -44,7 +44,7 @@ type submitStream struct {
 	// ending, once set, stops the intake of batches. It is io.EOF if the caller has sent its last.
 	ending error
 	// waste is what the batches have wasted since the receiver last charged it.
-	waste admission.Waste
+	waste admission.WastedWork
 	// heldCount receipts, queued or being sent, hold memory of the caller's share. It is -1 after the call.
 	heldCount int
 }
@@ -110,7 +110,7 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 		parsed, operations := admitBatch(ctx, s.service, request.GetTransfers(), parse, auth.ConfirmCaller(ctx, s.service.ledger), request.GetOmitKeys())
 		current := &streamBatch{Batch: parsed, id: request.GetBatchId(), omitKeys: request.GetOmitKeys()}
 		if len(current.Refusals) > 0 {
-			s.queueGroup(ctx, current, nil, tally{len(current.Refusals), admission.Waste{RefusedCount: len(current.Refusals)}})
+			s.queueGroup(ctx, current, nil, tally{len(current.Refusals), admission.WastedWork{RefusedCount: len(current.Refusals)}})
 		}
 		if len(operations) > 0 {
 			s.service.submitOperations(ctx, operations, options, func(updates []receipt.Update, counts tally) {
@@ -160,7 +160,7 @@ func (s *submitStream) queueGroup(ctx context.Context, current *streamBatch, upd
 	s.canSend.Signal()
 }
 
-func (s *submitStream) takeWaste() (waste admission.Waste) {
+func (s *submitStream) takeWaste() (waste admission.WastedWork) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	waste, s.waste = s.waste, waste

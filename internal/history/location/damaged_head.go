@@ -39,7 +39,8 @@ func OpenBeforeDamage(ctx context.Context, objects objectstore.Store) (*Head, er
 			break
 		}
 		_, err = objects.ReadObject(ctx, formatProbeMarkerName(number))
-		if isProbed = isProbed || err == nil; err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		isProbed = isProbed || err == nil
+		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			break
 		}
 	}

@@ -115,7 +115,8 @@ func TestFailureAtAnyRequestLeavesAValidPrefix(t *testing.T) {
 		objects, requestCount := objectstoretest.New("memory"), 0
 		failing := objects.Connect()
 		failing.Hook = func(objectstoretest.Operation, string) error {
-			if requestCount++; requestCount > failingRequest {
+			requestCount++
+			if requestCount > failingRequest {
 				return errors.New("injected failure")
 			}
 			return nil
@@ -179,7 +180,8 @@ func TestDamagedResponseIsNeitherReturnedNorCached(t *testing.T) {
 			reader.SetConfig(config)
 			responseCount := 0
 			objects.Corrupt = func(_ string, data []byte) {
-				if responseCount++; responseCount == damagedResponse+1 {
+				responseCount++
+				if responseCount == damagedResponse+1 {
 					data[position*len(data)/50] ^= 4
 				}
 			}
@@ -238,7 +240,8 @@ func TestLargeStepIsSplitIntoChunks(t *testing.T) {
 	}
 	for index, expected := range chain.Blocks {
 		entry, _, err := head.NewReader().ReadBlock(t.Context(), block.Height(index+1))
-		if requireNoError(t, err); entry.ChainHash != expected.Entry.ChainHash {
+		requireNoError(t, err)
+		if entry.ChainHash != expected.Entry.ChainHash {
 			t.Fatalf("height %d has the entry %v, expected %v", index+1, entry, expected.Entry)
 		}
 	}

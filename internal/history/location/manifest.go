@@ -126,7 +126,8 @@ func (m *Manifest) IsOwnedByOther(generation block.Generation) bool {
 
 // encode returns a line with the SHA-256 hash of the rest, which is JSON. It sets m.checksum to that hash, and m.Version.
 func (m *Manifest) encode() (data []byte, _ error) {
-	if m.Version = formatVersion; m.ContinuesSharedPrefix() || m.isTakeover {
+	m.Version = formatVersion
+	if m.ContinuesSharedPrefix() || m.isTakeover {
 		m.Version = sharedFormatVersion
 	}
 	stored := *m

@@ -22,7 +22,8 @@ func TestRecordsOfManyChunksTakeFewRoundTrips(t *testing.T) {
 		objects.Hook = func(objectstoretest.Operation, string) error { time.Sleep(time.Second); return nil }
 		start := time.Now()
 		records, err := head.NewReader().ListRecords(t.Context(), 2, 199)
-		if requireNoError(t, err); len(records) != 198 || time.Since(start) > 6*time.Second {
+		requireNoError(t, err)
+		if len(records) != 198 || time.Since(start) > 6*time.Second {
 			t.Fatalf("got %d records after %.0f round trips, expected 198 after at most 6", len(records), time.Since(start).Seconds())
 		}
 		for index, record := range records {
@@ -40,7 +41,8 @@ func TestRepeatedReadOfABlockDecodesItOnce(t *testing.T) {
 	_, first, err := reader.ReadBlock(t.Context(), 2)
 	requireNoError(t, err)
 	_, second, err := reader.ReadBlock(t.Context(), 2)
-	if requireNoError(t, err); &first[0] != &second[0] {
+	requireNoError(t, err)
+	if &first[0] != &second[0] {
 		t.Error("the second read has decoded the body again")
 	}
 }

@@ -50,7 +50,8 @@ func TestRebuildManifestAcceptsOnlyTheVerifiedChain(t *testing.T) {
 		verified, err := openHead(t, objects).Amend(t.Context(), func(*location.Manifest) {})
 		requireNoError(t, err)
 		verified.RecordVerified(config, nil)
-		if truncateManifests(t, objects, test.intactCount); test.isChunkDeleted {
+		truncateManifests(t, objects, test.intactCount)
+		if test.isChunkDeleted {
 			objects.DeleteObject(slices.Max(objects.ListNames("blocks/")))
 		}
 		for _, name := range forkObjects.ListNames("blocks/") {
@@ -82,7 +83,8 @@ func TestRelistedChunksHaveTheirOriginalSpans(t *testing.T) {
 		objects.DeleteObject(name)
 	}
 	relisted, err := openHead(t, objects).RelistVerified(t.Context(), config.History, 0)
-	if requireNoError(t, err); !slices.Equal(relisted.Spans, verified.Spans) {
+	requireNoError(t, err)
+	if !slices.Equal(relisted.Spans, verified.Spans) {
 		t.Errorf("the spans are %+v, expected %+v", relisted.Spans, verified.Spans)
 	}
 }
@@ -97,7 +99,8 @@ func TestProbeThatLosesItsRaceLeavesNoMarker(t *testing.T) {
 	}
 	truncateManifests(t, objects, 1)
 	head, err := location.OpenBeforeDamage(t.Context(), objects)
-	if requireNoError(t, err); head.IsProbe || head.DamagedCount != 2 {
+	requireNoError(t, err)
+	if head.IsProbe || head.DamagedCount != 2 {
 		t.Errorf("the head has IsProbe %t and DamagedCount %d, expected false and 2", head.IsProbe, head.DamagedCount)
 	}
 }

@@ -169,7 +169,8 @@ func (r *Repair) recoverSpan(ctx context.Context, span Span) error {
 		}
 		knownCount := int(max(chunk.First, r.tip.height+1) - chunk.First)
 		blocks = blocks[:min(chunk.Last, span.Last)-chunk.First+1]
-		if blocks = blocks[:knownCount+r.Substitutions.countMatchingBlocks(blocks[knownCount:])]; len(blocks) == knownCount {
+		blocks = blocks[:knownCount+r.Substitutions.countMatchingBlocks(blocks[knownCount:])]
+		if len(blocks) == knownCount {
 			continue
 		}
 		if err := r.fillGap(ctx, chunk.First-1, span); err != nil {

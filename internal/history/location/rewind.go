@@ -89,7 +89,8 @@ func (h *Head) truncateSpans(ctx context.Context, height block.Height) (kept []S
 		if index < 0 {
 			return append(kept, spans...), nil
 		}
-		if kept = append(kept, spans[:index]...); spans[index].Level == 0 || spans[index].First > height {
+		kept = append(kept, spans[:index]...)
+		if spans[index].Level == 0 || spans[index].First > height {
 			return kept, nil
 		}
 		if spans, err = h.readPage(ctx, spans[index]); err != nil {

@@ -57,7 +57,8 @@ func TestWriterFromSnapshotKeepsEveryArchivedHeight(t *testing.T) {
 				}
 				return
 			}
-			if requireNoError(t, err); writer.Next.Height != test.expectedHeight {
+			requireNoError(t, err)
+			if writer.Next.Height != test.expectedHeight {
 				t.Fatalf("the writer has height %d, expected %d", writer.Next.Height, test.expectedHeight)
 			}
 			for blocks := range slices.Chunk(chain.Raw[test.expectedHeight:], 1) {

@@ -72,7 +72,8 @@ func (h *Head) walkSpans(ctx context.Context, first, last block.Height, readPage
 				return
 			}
 			span := pending[0]
-			switch pending = pending[1:]; {
+			pending = pending[1:]
+			switch {
 			case span.Last < next:
 			case span.Level > 0:
 				children, err := readPage(ctx, span)

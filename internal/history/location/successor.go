@@ -167,7 +167,8 @@ func (h *Head) commitInOwnPrefix(ctx context.Context, next Manifest, generation 
 // manifest of generation. Each step is a conditional write, and succeeds again if the same attempt repeats it.
 func (h *Head) startPrefix(ctx context.Context, first Manifest, generation block.Generation, predecessors []block.Generation, attempt string) (_ *Head, err error) {
 	first.clearTransientFields()
-	if first.LastGeneration = max(first.LastGeneration, generation); first.Owner != nil {
+	first.LastGeneration = max(first.LastGeneration, generation)
+	if first.Owner != nil {
 		first.Owner = &generation
 	}
 	if h.ContinuesSharedPrefix() {

@@ -210,7 +210,8 @@ func TestLastSharedManifestStandsInForAWhollyDamagedPrefix(t *testing.T) {
 	head, err := location.OpenBeforeDamage(t.Context(), objects)
 	requireNoError(t, err)
 	_, err = head.Amend(t.Context(), func(*location.Manifest) {})
-	if requireNoError(t, err); !head.IsDamaged || openHead(t, objects).Number != number+1 || openHead(t, objects).Height != 3 {
+	requireNoError(t, err)
+	if !head.IsDamaged || openHead(t, objects).Number != number+1 || openHead(t, objects).Height != 3 {
 		t.Errorf("the stand-in is %+v and the newest manifest %+v, expected manifest %d of height 3", head, openHead(t, objects), number+1)
 	}
 }

@@ -46,7 +46,8 @@ func maskTakeover(manifest Manifest) Manifest {
 
 // unmaskTakeover is the inverse of maskTakeover, and leaves any other manifest as it is.
 func (m *Manifest) unmaskTakeover() {
-	if m.Origin, m.isTakeover = strings.CutPrefix(m.Origin, maskedOriginPrefix); m.isTakeover {
+	m.Origin, m.isTakeover = strings.CutPrefix(m.Origin, maskedOriginPrefix)
+	if m.isTakeover {
 		m.Height--
 	}
 }

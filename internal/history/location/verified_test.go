@@ -43,7 +43,8 @@ func TestColdReadChecksTheChainHashOfTheVerifiedManifest(t *testing.T) {
 		verified := objectstoretest.New("memory")
 		requireNoError(t, upload(t, verified, locationtest.NewChain(t, 1, verifiedHeight), verifiedHeight))
 		head, config := openHead(t, verified), &wire.Config{ActiveVersion: activeVersion, History: &wire.HistoryConfig{Location: "memory"}}
-		if head.RecordVerified(config, nil); activeVersion < version.V4 {
+		head.RecordVerified(config, nil)
+		if activeVersion < version.V4 {
 			config.History.VerifiedChainHash = ""
 			config.History.Snapshot = &wire.HistorySnapshot{Name: "snapshots/earlier", ChainState: head.ChainState}
 		}
@@ -87,7 +88,8 @@ func TestOpenFindsTheManifestsThatAStaleListingLacks(t *testing.T) {
 	requireNoError(t, err)
 	for _, listed := range []objectstore.Store{earlier, objectstoretest.New("memory")} {
 		head, err := location.Open(t.Context(), staleListings{objects, listed})
-		if requireNoError(t, err); head.Number != newest.Number {
+		requireNoError(t, err)
+		if head.Number != newest.Number {
 			t.Errorf("Open returned manifest %d, expected %d", head.Number, newest.Number)
 		}
 	}

@@ -52,7 +52,8 @@ func (r *Recovery) visitBlocks(ctx context.Context, last block.Height, needsBody
 		blocks := make([]orderedBlock, len(records))
 		var needed []*orderedBlock
 		for index, record := range records {
-			if blocks[index].ChainRecord = record; !r.isLost(&record.Entry.Header) && needsBody(&record.Entry) {
+			blocks[index].ChainRecord = record
+			if !r.isLost(&record.Entry.Header) && needsBody(&record.Entry) {
 				needed = append(needed, &blocks[index])
 			}
 		}
@@ -73,7 +74,8 @@ func (r *Recovery) visitBlocks(ctx context.Context, last block.Height, needsBody
 func (r *Recovery) readBodies(ctx context.Context, blocks []*orderedBlock) (err error) {
 	var remote []*orderedBlock
 	for _, needed := range blocks {
-		if needed.encodedBody = r.unlistedBodies[needed.Entry.Height]; needed.encodedBody == nil {
+		needed.encodedBody = r.unlistedBodies[needed.Entry.Height]
+		if needed.encodedBody == nil {
 			remote = append(remote, needed)
 		}
 	}
@@ -109,7 +111,8 @@ func (r *Recovery) collectOutboxes(ctx context.Context) error {
 		for index := range blocks {
 			next := &blocks[index]
 			shard := next.Entry.Header.Shard
-			if height = next.Entry.Height; r.isLost(&next.Entry.Header) {
+			height = next.Entry.Height
+			if r.isLost(&next.Entry.Header) {
 				isLostHeight[height], r.firstHeight = true, cmp.Or(r.firstHeight, height)
 			}
 			for position := 0; next.body != nil && position < len(next.body.Segments); position++ {

@@ -95,11 +95,13 @@ func (r *Recovery) loadUploadedState(ctx context.Context, shard block.ShardID, l
 		for index := 0; index < len(bodies) && err == nil; index++ {
 			err = current.ApplyBody(bodies[index], nil)
 		}
-		if number += block.Number(len(entries)); err != nil {
+		number += block.Number(len(entries))
+		if err != nil {
 			return err
 		}
 	}
-	if lost.builder = state.NewBuilder(current, r.uploaded.View.ChainID, 0, uploaded.Number, uploaded.Hash); lost.builder.Root() != uploaded.Root {
+	lost.builder = state.NewBuilder(current, r.uploaded.View.ChainID, 0, uploaded.Number, uploaded.Hash)
+	if lost.builder.Root() != uploaded.Root {
 		return fmt.Errorf("%w: the location's blocks of shard %d lead to root %s, expected %s", ErrRefused, shard, lost.builder.Root(), uploaded.Root)
 	}
 	if current.GetLostHeight() == 0 {

@@ -47,7 +47,8 @@ func (e *expiry) tick() {
 	e.Chain.FindHeight(block.NewTimestamp(e.Chain.LedgerTime().Time().Add(-e.getRetention())), func(expired block.Height, err error) {
 		e.post(func() {
 			height := min(max(uint64(expired), history.GetRequestedHeight()), history.GetSnapshot().GetHeight())
-			if e.isBusy = err == nil && height > history.GetColdHeight(); e.isBusy {
+			e.isBusy = err == nil && height > history.GetColdHeight()
+			if e.isBusy {
 				e.expireHeight(head.Objects(), history, block.Height(height))
 			} else if err == nil {
 				e.err = nil
@@ -59,7 +60,8 @@ func (e *expiry) tick() {
 // expireHeight proposes height as the cold height if the location holds what the cluster would then delete.
 func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryConfig, height block.Height) {
 	e.readEntry(height, func(entry *block.Entry, parentHash block.Hash, err error) {
-		if e.isBusy = err == nil; !e.isBusy {
+		e.isBusy = err == nil
+		if !e.isBusy {
 			return
 		}
 		archivedHeight := block.Height(e.Chain.View().Config.GetArchivedHeight())
@@ -68,7 +70,8 @@ func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryCo
 		}, func(err error) {
 			e.recordResult("expiry", &e.err, err)
 			e.lastTime = e.Loop.Now() // A check that outlasts the interval must not keep the link busy.
-			if e.isBusy = err == nil; e.isBusy {
+			e.isBusy = err == nil
+			if e.isBusy {
 				e.proposeColdHeight(history, entry, parentHash)
 			}
 		})

@@ -142,7 +142,8 @@ func (s *Service) updateViewCheck() {
 	check.isReading = true
 	s.Chain.ReadIndex(func(_ block.Height, err error) {
 		s.Loop.Post(func() {
-			if check.isReading = false; err == nil {
+			check.isReading = false
+			if err == nil {
 				check.readTime = now
 			}
 		})

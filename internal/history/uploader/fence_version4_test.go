@@ -20,7 +20,8 @@ func TestFenceCheckNeedsAReadSinceTheStartOrPause(t *testing.T) {
 		now, readTime float64
 		isPending     bool
 	}{{1, 0, true}, {1.1, 0, true}, {1.2, 1, false}, {3, 1, false}, {10, 3, true}, {11, 3, true}, {12, 3, false}} {
-		if check.update(getTime(step.now), getTime(step.readTime)); check.isPending != step.isPending {
+		check.update(getTime(step.now), getTime(step.readTime))
+		if check.isPending != step.isPending {
 			t.Errorf("isPending is %t at step %+v", check.isPending, step)
 		}
 	}
@@ -126,7 +127,8 @@ func TestDamageIsExaminedBeforeItsPollEnds(t *testing.T) {
 func TestDamageIsExaminedUntilAPollSucceeds(t *testing.T) {
 	current, objects := createSessionBesideDamage(t)
 	requireAfterPoll := func(step string, expected bool) {
-		if current.monitor.poll(); current.monitor.isExaminingDamage() != expected {
+		current.monitor.poll()
+		if current.monitor.isExaminingDamage() != expected {
 			t.Errorf("%s: isExaminingDamage is %t with error %v, expected %t", step, !expected, current.monitor.err, expected)
 		}
 	}
@@ -164,10 +166,12 @@ func TestFenceCheckFindsATakeoverWithTheKnownNumber(t *testing.T) {
 		// The response to the cluster's last write arrives after the pause.
 		current.fenceCheck.update(time.Now(), time.Time{})
 		current.monitor.setHead(known)
-		if current.monitor.poll(); !current.monitor.getReadTime().IsZero() {
+		current.monitor.poll()
+		if !current.monitor.getReadTime().IsZero() {
 			t.Error("the first poll has ended the fence check, expected it to find the manifest replaced")
 		}
-		if current.monitor.poll(); current.getConflict() == nil {
+		current.monitor.poll()
+		if current.getConflict() == nil {
 			t.Errorf("the cluster is not fenced after the second poll, whose error is %v", current.monitor.err)
 		}
 	})

@@ -44,7 +44,8 @@ func (u *upload) fetchBlocks(first block.Height, done func(blocks []*pollardv1.R
 			hasMore := count < len(records) || count == limit
 			u.fetchBodies(records[:count], func(blocks []*pollardv1.RawBlock, err error) {
 				// After an outage, a link may be too slow for a whole step within bodiesTimeout.
-				if u.stepBlockLimit = min(limit+limit/4, maxStepBlocks); err != nil {
+				u.stepBlockLimit = min(limit+limit/4, maxStepBlocks)
+				if err != nil {
 					u.stepBlockLimit = max(count/2, minStepBlocks)
 				}
 				if len(blocks) > 0 {
@@ -76,7 +77,8 @@ func (s *session) fetchBodies(records []client.ChainRecord, done func([]*pollard
 				if err != nil && firstErr == nil {
 					firstErr = fmt.Errorf("read block %d of shard %d: %w", first.Header.Number, first.Header.Shard, err)
 				}
-				if remainingCount--; remainingCount == 0 {
+				remainingCount--
+				if remainingCount == 0 {
 					done(blocks[:slices.Index(append(blocks, nil), nil)], firstErr)
 				}
 			})

@@ -52,7 +52,8 @@ func TestUploadLagSurvivesARestart(t *testing.T) {
 		service := New(Options{Name: "node-1", Chain: minuteChain{fixedChain{view: view}}, Loop: pendingPollLoop{}, Metrics: prometheus.NewRegistry()})
 		service.startSession("memory")
 		service.session.monitor.head, service.session.monitor.err = test.head, test.pollErr
-		if service.handleTick(); service.GetStatus().UploadLag != test.expected {
+		service.handleTick()
+		if service.GetStatus().UploadLag != test.expected {
 			t.Errorf("%s: the lag is %v, expected %v", name, service.GetStatus().UploadLag, test.expected)
 		}
 	}

@@ -105,7 +105,8 @@ func (m *monitor) poll() {
 			m.hasPollSeenDamage.Store(false)
 			err = m.checkHead(head, view.Config.GetHistory().GetVerifiedManifest())
 		}
-		if m.recordResult("poll", &m.err, err); err == nil {
+		m.recordResult("poll", &m.err, err)
+		if err == nil {
 			m.readTime = now
 			m.adoptHead(head)
 			m.maybeRebuildManifest(head, view.Config.GetHistory())
@@ -183,13 +184,15 @@ func (m *monitor) adoptHead(head *location.Head) {
 	m.isComparing = true
 	m.checkChainHash(head, func(err error) {
 		m.isComparing = false
-		switch m.recordResult("comparison", &m.chainErr, err); {
+		m.recordResult("comparison", &m.chainErr, err)
+		switch {
 		case err == nil:
 			m.divergedNumber = 0
 			m.setHead(head)
 		case errors.Is(err, errDiverged):
 			// A backup by command, or an earlier generation, may have blocks that a restore has left out.
-			if m.head = nil; head.Owner != nil && *head.Owner == m.Chain.View().Generation() {
+			m.head = nil
+			if head.Owner != nil && *head.Owner == m.Chain.View().Generation() {
 				m.divergedNumber = head.Number
 			}
 		}

@@ -35,7 +35,8 @@ func createSession(history *wire.HistoryConfig, head *location.Head) *session {
 func TestFormerUploaderDropsItsExpiryError(t *testing.T) {
 	current := createSession(&wire.HistoryConfig{ColdHeight: 1, Snapshot: &wire.HistorySnapshot{Height: 9}}, &location.Head{Manifest: location.Manifest{Uploader: "node-2"}})
 	current.expiry.err = errors.New("the snapshot is missing")
-	if current.expiry.tick(); current.expiry.err != nil {
+	current.expiry.tick()
+	if current.expiry.err != nil {
 		t.Errorf("the error is %v, expected none on a node that no longer repeats the check", current.expiry.err)
 	}
 }

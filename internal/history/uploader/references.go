@@ -34,7 +34,8 @@ func (r *referenceUpload) tick() {
 		return err
 	}, func(err error) {
 		r.isBusy, r.retryTime = false, r.Loop.Now().Add(referencesRetryInterval)
-		if r.recordResult("references", &r.err, err); err == nil && result == head {
+		r.recordResult("references", &r.err, err)
+		if err == nil && result == head {
 			r.checkedOrigin = head.Origin
 		}
 	})

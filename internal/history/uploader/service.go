@@ -149,7 +149,8 @@ func (s *Service) GetStatus() Status { return *s.status.Load() }
 
 // SetConfig must be called with each new configuration of the chain.
 func (s *Service) SetConfig(config *wire.Config) {
-	if s.Reader.SetConfig(config.GetHistory()); config.GetHistory() == nil {
+	s.Reader.SetConfig(config.GetHistory())
+	if config.GetHistory() == nil {
 		return
 	}
 	s.Loop.Post(func() {
@@ -303,7 +304,8 @@ func (s *session) recordResult(task string, last *error, err error) {
 	case err == nil && *last != nil:
 		s.Logger.Info("a history task works again", "task", task)
 	}
-	if *last = err; err != nil {
+	*last = err
+	if err != nil {
 		s.metrics.errors.WithLabelValues(task).Inc()
 	}
 }

@@ -55,7 +55,8 @@ func (f *watchFixture) setLocation(name string) {
 func (f *watchFixture) requireWhileHung(step string, duration time.Duration, expected error) {
 	f.t.Helper()
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += tickInterval {
-		if f.handleTick(); !errors.Is(f.CheckProposal(), expected) {
+		f.handleTick()
+		if !errors.Is(f.CheckProposal(), expected) {
 			f.t.Fatalf("%s: after %v the error is %v, expected %v", step, elapsed, f.CheckProposal(), expected)
 		}
 		time.Sleep(tickInterval)
@@ -73,7 +74,8 @@ func TestHungLocationDelaysProposalsOnlyAfterAStartPauseOrMove(t *testing.T) {
 			{"pause", func() { time.Sleep(maxSuccessorReadAge) }},
 			{"move", func() { f.setLocation("second") }},
 		} {
-			if step.interrupt(); !errors.Is(f.CheckProposal(), errSuccessorUnread) {
+			step.interrupt()
+			if !errors.Is(f.CheckProposal(), errSuccessorUnread) {
 				t.Fatalf("%s: before the next tick the error is %v", step.name, f.CheckProposal())
 			}
 			f.requireWhileHung(step.name, successorReadTimeout, errSuccessorUnread)
@@ -121,7 +123,8 @@ func TestOnlyAManifestWithTheLastBlockHasTheSeal(t *testing.T) {
 	view := &chain.View{Height: 9, Config: &wire.Config{Seal: &wire.Seal{Location: "first"}}}
 	for height, expected := range map[block.Height]string{8: "", 9: "first"} {
 		next := location.Manifest{SealLocation: "first"} // A rewind starts from a manifest that may have the seal.
-		if current.upload.describeCluster(&next, view, height); next.SealLocation != expected {
+		current.upload.describeCluster(&next, view, height)
+		if next.SealLocation != expected {
 			t.Errorf("at height %d, SealLocation is %q, expected %q", height, next.SealLocation, expected)
 		}
 	}

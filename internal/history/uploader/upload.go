@@ -186,7 +186,8 @@ func (u *upload) openWriter() {
 		}
 		return writer.DropInvalidPendingSnapshot(u.ctx)
 	}, func(err error) {
-		if u.isBusy = false; err != nil {
+		u.isBusy = false
+		if err != nil {
 			u.handleFailure(err)
 			return
 		}
@@ -257,7 +258,8 @@ func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 		}
 		return writer.Commit(u.ctx)
 	}, func(err error) {
-		if u.isBusy = false; err != nil {
+		u.isBusy = false
+		if err != nil {
 			u.handleFailure(err)
 			return
 		}

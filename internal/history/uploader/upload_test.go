@@ -34,7 +34,8 @@ func TestFirstUploaderNeedsConditionalWrites(t *testing.T) {
 		t.Fatal(err)
 	}
 	current := createSession(new(wire.HistoryConfig), head)
-	if current.upload.openWriter(); !errors.Is(current.upload.err, location.ErrUnconditionalWrites) {
+	current.upload.openWriter()
+	if !errors.Is(current.upload.err, location.ErrUnconditionalWrites) {
 		t.Errorf("the error is %v, expected %v", current.upload.err, location.ErrUnconditionalWrites)
 	}
 }
@@ -51,7 +52,8 @@ func TestOnlyTheOwnersNewerSettingsAreKept(t *testing.T) {
 		current := createSession(new(wire.HistoryConfig), nil)
 		current.Chain.View().Config.Version = 5
 		next := location.Manifest{Owner: test.owner, Settings: location.Settings{ConfigVersion: 40}}
-		if current.upload.describeCluster(&next, current.Chain.View(), 0); next.Settings.ConfigVersion != test.expectedVersion {
+		current.upload.describeCluster(&next, current.Chain.View(), 0)
+		if next.Settings.ConfigVersion != test.expectedVersion {
 			t.Errorf("%s: ConfigVersion is %d, expected %d", name, next.Settings.ConfigVersion, test.expectedVersion)
 		}
 	}

@@ -43,7 +43,8 @@ func (c AssetChanges) decode(visit func(AssetID, AssetTotals)) error {
 		if asset <= previous || max(totals.Money, totals.Debt) > MaxAmount {
 			reader.Failf("asset %d with the totals %+v follows asset %d", asset, totals, previous)
 		}
-		if previous = asset; reader.Err() == nil {
+		previous = asset
+		if reader.Err() == nil {
 			visit(asset, totals)
 		}
 	}

@@ -143,11 +143,13 @@ func (b *Body) readSections(reader *codec.Reader, size int) {
 		case tag == dailyLateDebitsTag:
 			b.LateDebits[DailyDebitLimit] = readLateDebits(reader)
 		case tag == resumedHeightTag:
-			if b.ResumedHeight = Height(reader.ReadUvarint()); b.ResumedHeight == 0 {
+			b.ResumedHeight = Height(reader.ReadUvarint())
+			if b.ResumedHeight == 0 {
 				reader.Failf("the resumed height is 0")
 			}
 		case tag == limitRulesTag:
-			if b.Rules = ReadLimitRules(reader); b.Rules == nil {
+			b.Rules = ReadLimitRules(reader)
+			if b.Rules == nil {
 				reader.Failf("the limit rules are empty")
 			}
 		default:
@@ -256,7 +258,8 @@ func readBodyPrefix(reader *codec.Reader, encoded []byte) *Body {
 		Timestamp:  Timestamp(reader.ReadUvarint()),
 	}
 	if body.Format.IsSalted() {
-		if reader.ReadFixed(body.Salt[:]); body.Salt == (Salt{}) {
+		reader.ReadFixed(body.Salt[:])
+		if body.Salt == (Salt{}) {
 			reader.Failf("the salt of a body of format %s is zero", body.Format)
 		}
 	}

@@ -233,7 +233,8 @@ func (d *Details) hasSameBaseFields(other *Details) bool {
 // getRequestFields reduces Link to the one bit of it that a caller sets, and clears UsesUniqueID, which a node sets.
 func (e Extension) getRequestFields() Extension {
 	hasNext := e.Link.HasNext()
-	if e.Link, e.UsesUniqueID = (Link{}), false; hasNext {
+	e.Link, e.UsesUniqueID = (Link{}), false
+	if hasNext {
 		e.Link.Count = 2
 	}
 	return e
@@ -277,7 +278,8 @@ func (o *Operation) NewCredit(to AccountID, amount uint64) Credit {
 		if details.Resolved.SendsTarget {
 			added.TargetID = details.Target.ID
 		}
-		if added.HasRefunder = details.Refunder != 0; to == details.Refunder {
+		added.HasRefunder = details.Refunder != 0
+		if to == details.Refunder {
 			added.RefundableAmount = cmp.Or(details.Resolved.PaidAmount, o.Amount) // See AppendRecovered.
 		}
 		credit.SetDetails(added)

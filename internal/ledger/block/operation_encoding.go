@@ -122,7 +122,8 @@ func (o *Operation) decode(reader *codec.Reader, arena *detailsArena, maxCount i
 	}
 	o.From, o.To, o.Amount, o.Reference = readPayment(reader, &o.ID)
 	if kind&hasCallerFlag != 0 {
-		if o.Caller = CallerID(reader.ReadBounded("caller", math.MaxInt32)); o.Caller == 0 {
+		o.Caller = CallerID(reader.ReadBounded("caller", math.MaxInt32))
+		if o.Caller == 0 {
 			reader.Failf("caller is 0")
 		}
 	}

@@ -182,7 +182,8 @@ func AppendRecovered(operations []Operation, credit *Credit) []Operation {
 	case KindSplit, KindCapture:
 		recovered.To, details.Legs = 0, []Leg{{To: credit.To, Amount: credit.Amount}}
 		// The credit does not name another leg's refunder, so the payer, which is no payee, stands for it.
-		if details.Resolved.PaidAmount = sent.RefundableAmount; sent.RefundableAmount != 0 {
+		details.Resolved.PaidAmount = sent.RefundableAmount
+		if sent.RefundableAmount != 0 {
 			details.Refunder = credit.To
 		} else if sent.HasRefunder {
 			details.Refunder = credit.From

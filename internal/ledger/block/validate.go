@@ -99,7 +99,8 @@ func (o *Operation) validateLegs() error {
 		if leg.Amount > MaxAmount-sum {
 			return fmt.Errorf("credits[%d]: amount %d takes the sum above %d", index, leg.Amount, uint64(MaxAmount))
 		}
-		if sum += leg.Amount; leg.To == refunder {
+		sum += leg.Amount
+		if leg.To == refunder {
 			refunderCount++
 		}
 	}

@@ -90,7 +90,8 @@ func verifyOperation(header block.HeaderCommitment, path []byte) (operation *blo
 	siblings := make([]block.Hash, reader.ReadCount("sibling count", count))
 	readHashes(reader, siblings)
 	var leaf block.Hash
-	if isPayeeView = reader.Offset() < len(path); isPayeeView {
+	isPayeeView = reader.Offset() < len(path)
+	if isPayeeView {
 		var payeePath block.PayeePath
 		readHashes(reader, payeePath[:])
 		leaf = payeePath.ComputeLeaf(operation, salt)

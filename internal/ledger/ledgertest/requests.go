@@ -105,7 +105,8 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 	switch request.Kind {
 	case block.KindTransfer, block.KindHold:
 		request.To, request.Amount = g.drawPayee(request.From), g.drawAmount()
-		if details.ExpiresAt = g.model.now + block.Timestamp(g.draw(12)); g.draw(2) == 0 {
+		details.ExpiresAt = g.model.now + block.Timestamp(g.draw(12))
+		if g.draw(2) == 0 {
 			request.Details = nil
 		}
 		if request.Kind == block.KindHold {
@@ -129,7 +130,8 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 		g.completeResolution(request, shard)
 	case block.KindSetLimits:
 		details.Limits = block.LimitChange{SetsOverdraft: g.draw(2) == 0, Overdraft: g.drawAmount(), DailyDebit: 2 * g.drawAmount()}
-		if details.Limits.SetsDailyDebit = !details.Limits.SetsOverdraft || g.draw(2) == 0; g.draw(2) == 1 {
+		details.Limits.SetsDailyDebit = !details.Limits.SetsOverdraft || g.draw(2) == 0
+		if g.draw(2) == 1 {
 			details.Limits.DailyDebit = block.NoLimit
 		}
 	case block.KindSetCode, block.KindFreeze, block.KindUnfreeze:
@@ -190,7 +192,8 @@ func (g *requestGenerator) completeHoldChange(request *block.Operation, shard bl
 	if index := len(g.holdKeys[shard]) - 1 - g.draw(3); index >= 0 {
 		details.Target = g.holdKeys[shard][index]
 	}
-	if request.From = details.Target.From; request.Kind == block.KindVoid {
+	request.From = details.Target.From
+	if request.Kind == block.KindVoid {
 		return
 	}
 	if request.Kind == block.KindAdjustHold {

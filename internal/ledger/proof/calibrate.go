@@ -41,7 +41,8 @@ func Calibrate(proofTime time.Duration) (uint64, error) {
 	stepTime := time.Duration(math.MaxInt64)
 	for range maxCalibrationRounds {
 		samples := measureRound()
-		if stepTime = min(stepTime, estimateIdleStepTime(samples)); hasUndisturbedProbe(samples) {
+		stepTime = min(stepTime, estimateIdleStepTime(samples))
+		if hasUndisturbedProbe(samples) {
 			break
 		}
 	}

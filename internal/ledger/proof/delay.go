@@ -126,7 +126,8 @@ func (e *delayEvaluation) Step() float64 {
 	} else {
 		e.certifySegment(2*segmentCount - 1 - e.stepCount)
 	}
-	if e.stepCount++; e.stepCount == segmentCount {
+	e.stepCount++
+	if e.stepCount == segmentCount {
 		e.findChallenge()
 	}
 	return e.getFraction()

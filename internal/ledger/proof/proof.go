@@ -86,7 +86,8 @@ func encodeProof(key ed25519.PrivateKey, description *Description, result *delay
 
 func decodeProof(encoded []byte) (*signedProof, error) {
 	reader, decoded := codec.NewReader(encoded), new(signedProof)
-	if decoded.version = reader.ReadUint8(); decoded.version != formatVersion && decoded.version != keyedFormatVersion {
+	decoded.version = reader.ReadUint8()
+	if decoded.version != formatVersion && decoded.version != keyedFormatVersion {
 		reader.Failf("format version is %d, expected %d or %d", decoded.version, keyedFormatVersion, formatVersion)
 	}
 	decoded.PublicKey = make(ed25519.PublicKey, ed25519.PublicKeySize)

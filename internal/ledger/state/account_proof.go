@@ -172,7 +172,8 @@ func (p *accountPath) readUpperPath(reader *codec.Reader, index uint64) []byte {
 	} else {
 		reader.ReadFixed(root[:])
 	}
-	if hash = described.hashDimensions(root); !bytes.HasPrefix(hashes[min(number*len(hash), len(hashes)):], hash[:]) {
+	hash = described.hashDimensions(root)
+	if !bytes.HasPrefix(hashes[min(number*len(hash), len(hashes)):], hash[:]) {
 		reader.Failf("range %d has the hash %s, which the path does not list", number, hash)
 	}
 	return hashUpperRanges(hashes)

@@ -12,7 +12,8 @@ func (s *State) checkNamedAccounts(operation *block.Operation, resolved *block.R
 	if _, id := operation.FindSystemAccount(s.shardCount); id != 0 {
 		return 0, fmt.Errorf("account %d is a system account, which no %s may name", id, operation.Kind)
 	}
-	if resolved.ForeignPayee = operation.FindForeignPayee(s.shardCount); resolved.ForeignPayee != 0 {
+	resolved.ForeignPayee = operation.FindForeignPayee(s.shardCount)
+	if resolved.ForeignPayee != 0 {
 		return block.ResultAssetMismatch, nil
 	}
 	return block.ResultOK, nil

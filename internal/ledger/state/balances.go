@@ -20,7 +20,8 @@ func (s *State) ReadBalances(firstIndex uint64, balances []Balance) {
 	array, offset := &s.accounts, firstIndex
 	if firstIndex >= block.FirstSystemIndex {
 		number, position := locateUpperIndex(firstIndex)
-		if array, offset = new(recordArray), position; number < len(s.upperArrays) {
+		array, offset = new(recordArray), position
+		if number < len(s.upperArrays) {
 			array = s.upperArrays[number]
 		}
 	}

@@ -91,7 +91,8 @@ func (b *Builder) OpenBlock(now block.Timestamp) {
 		b.state.adoptRules(b.adoptedRules)
 		b.addWeight(1)
 	}
-	if b.resumedHeight, b.state.lostHeight = b.state.lostHeight, 0; b.resumedHeight != 0 {
+	b.resumedHeight, b.state.lostHeight = b.state.lostHeight, 0
+	if b.resumedHeight != 0 {
 		b.addWeight(1)
 	}
 }
@@ -378,7 +379,8 @@ func (b *Builder) captureBlock(body *block.Body) *ClosedBlock {
 
 func (b *Builder) addWeight(weight int) {
 	b.requireOpen(true)
-	if b.weight += weight; b.weight > block.MaxWeight {
+	b.weight += weight
+	if b.weight > block.MaxWeight {
 		panic(fmt.Sprintf("block of shard %d has weight %d, above the limit of %d", b.state.shard, b.weight, block.MaxWeight))
 	}
 }

@@ -75,7 +75,8 @@ func (b *Builder) dependsOnCounters(group []block.Operation, index int) bool {
 			continue
 		}
 		amount := b.computeNeededAmount(group, earlier)
-		if maxSum = min(maxSum+amount, block.MaxAmount); !member.GetDetails().UpTo {
+		maxSum = min(maxSum+amount, block.MaxAmount)
+		if !member.GetDetails().UpTo {
 			minSum += amount
 		}
 		if minSum > min(limits[block.DailyDebitLimit].GetAmount(), limits[block.MonthlyDebitLimit].GetAmount()) {
@@ -168,7 +169,8 @@ func (b *Builder) getDebitAmount(operation *block.Operation) uint64 {
 func (b *Builder) ComputeDebtAfter(operations []block.Operation, id block.AccountID) uint64 {
 	account := b.state.GetAccount(id.Index(b.state.shardCount))
 	for _, operation := range operations {
-		if operation.Result = block.ResultOK; operation.Kind == block.KindCapture {
+		operation.Result = block.ResultOK
+		if operation.Kind == block.KindCapture {
 			details := *operation.Details
 			open := b.findHold(details.Target)
 			details.Resolved.Account, details.Resolved.HoldAmount, operation.Details = open.to, open.amount, &details

@@ -22,7 +22,8 @@ func (b *Builder) FollowBlock(header *block.Header, encodedBody []byte) error {
 	closed.updateTrees(false)
 	b.tip.setSummary(closed.summary)
 	b.tip.number, b.tip.hash = header.Number, header.Hash()
-	if header = closed.Body.GetEffectiveHeader(header); b.tip.root != header.NewRoot {
+	header = closed.Body.GetEffectiveHeader(header)
+	if b.tip.root != header.NewRoot {
 		return fmt.Errorf("the state root after block %d of shard %d is %s, but its header has %s", header.Number, header.Shard, b.tip.root, header.NewRoot)
 	}
 	return nil

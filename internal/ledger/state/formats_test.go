@@ -84,7 +84,8 @@ func TestRejectedCaptureRecordsItsHold(t *testing.T) {
 				details := &block.Details{Target: hold.Key(), Resolved: block.Resolved{HoldReference: hold.Reference}}
 				rejected := reject(builder, &block.Operation{ID: block.OperationID{2}, Kind: block.KindCapture, From: 65, Details: details})
 				actual := rejected.Details.Resolved
-				if actual.HoldSlot = 0; rejected.Result == block.ResultOK || actual != expected {
+				actual.HoldSlot = 0
+				if rejected.Result == block.ResultOK || actual != expected {
 					t.Errorf("%s, format %s: the result is %s with %+v, expected a rejection with %+v", name, format, rejected.Result, actual, expected)
 				}
 			})

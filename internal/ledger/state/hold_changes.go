@@ -28,7 +28,8 @@ func (s *State) changeHold(operation *block.Operation, index uint64, resolved *b
 	changed := target
 	var captured uint64
 	if operation.Kind == block.KindCapture {
-		switch captured = cmp.Or(operation.Amount, target.amount); {
+		captured = cmp.Or(operation.Amount, target.amount)
+		switch {
 		case payer.IsFrozen() && !operation.Details.Force:
 			return block.ResultFrozen, nil
 		case captured > target.amount:

@@ -36,7 +36,8 @@ func (h hold) resolveLabels(operation *block.Operation, resolved *block.Resolved
 	if details.ExternalID != "" {
 		return nil
 	}
-	if resolved.InheritedExternalID = details.Resolved.InheritedExternalID; digestExternalID(resolved.InheritedExternalID) != h.labels.externalIDDigest {
+	resolved.InheritedExternalID = details.Resolved.InheritedExternalID
+	if digestExternalID(resolved.InheritedExternalID) != h.labels.externalIDDigest {
 		return fmt.Errorf("hold %s does not have the external ID %q", h.key.ID, resolved.InheritedExternalID)
 	}
 	return nil

@@ -107,7 +107,8 @@ func TestLongChainCoversEveryKindAndResult(t *testing.T) {
 	kinds, results := map[block.Kind]bool{block.KindCancel: true, block.KindEscrow: true, block.KindReturnEscrow: true}, map[block.Result]bool{block.ResultAccountRangeFull: true} // See TestFullRangeRejectsACreation.
 	for _, ordered := range chain.Blocks {
 		for _, operation := range ordered.Body.Operations {
-			if results[operation.Result] = true; operation.Result == block.ResultOK {
+			results[operation.Result] = true
+			if operation.Result == block.ResultOK {
 				kinds[operation.Kind] = true
 			}
 		}
@@ -143,7 +144,8 @@ func TestHasRoomKeepsBlocksWithinTheirLimits(t *testing.T) {
 			t.Errorf("a %s fits although it pays a full segment", operation.Kind)
 		}
 	}
-	if fillBlock(65); builder.Weight() != block.MaxWeight {
+	fillBlock(65)
+	if builder.Weight() != block.MaxWeight {
 		t.Fatalf("the full block has weight %d", builder.Weight())
 	}
 	sealed := builder.Seal()

@@ -34,7 +34,8 @@ func (b *Builder) hasExpiredCountedHold(id block.AccountID, payer *Account) bool
 	for index := 0; queue.hasExpiryBy(b.state.timestamp) && index < len(queue.entries); index++ {
 		if entry := &queue.entries[index]; b.state.hasExpired(entry.at) {
 			released, open := *payer, b.findHold(entry.key)
-			if open.releaseAmount(&released, open.amount); released != *payer {
+			open.releaseAmount(&released, open.amount)
+			if released != *payer {
 				return true
 			}
 		}

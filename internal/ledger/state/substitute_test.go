@@ -43,7 +43,8 @@ func checkSubstitute(t *testing.T, lost ledgertest.Block, body *block.Body, foll
 		changed, err := block.DecodeBody(encoded)
 		requireNoError(t, err)
 		last := &changed.Operations[len(changed.Operations)-1]
-		if last.Amount++; len(last.Details.Legs) > 0 {
+		last.Amount++
+		if len(last.Details.Legs) > 0 {
 			last.Details.Legs[0].Amount++
 		}
 		if state.NewBuilder(follower.State().Clone(), header.ChainID, 0, header.Number-1, header.ParentHash).FollowBlock(header, changed.Encode()) == nil {
@@ -68,11 +69,13 @@ func TestSubstitutesKeepTheCreditsAndTheNextBlockIsProvable(t *testing.T) {
 			builder := state.NewBuilder(original.Clone(), chain.ChainID, own[lostCount-1].Header.Epoch+1, first.Number-1, first.ParentHash)
 			follower, isDecided := state.NewBuilder(original.Clone(), chain.ChainID, 0, first.Number-1, first.ParentHash), first.Format >= block.Format5
 			for _, lost := range own[:lostCount] {
-				if requireNoError(t, original.ApplyBody(lost.Body, nil)); !isDecided {
+				requireNoError(t, original.ApplyBody(lost.Body, nil))
+				if !isDecided {
 					continue
 				}
 				body, err := builder.BuildSubstitute(describeLostBlock(lost, loss, builder.State()))
-				if isDecided = !errors.Is(err, state.ErrUndecidable); isDecided {
+				isDecided = !errors.Is(err, state.ErrUndecidable)
+				if isDecided {
 					requireNoError(t, err)
 					checkSubstitute(t, lost, body, follower)
 				}
@@ -84,7 +87,8 @@ func TestSubstitutesKeepTheCreditsAndTheNextBlockIsProvable(t *testing.T) {
 			builder.OpenBlock(builder.Timestamp())
 			next := builder.Seal()
 			requireNoError(t, errors.Join(state.VerifyBlock(&next.Header, next.EncodedBody, next.Witness), follower.FollowBlock(&next.Header, next.EncodedBody)))
-			if resumedCount++; next.Body.ResumedHeight != loss.FirstHeight || original.Clone().ApplyBody(next.Body, nil) == nil {
+			resumedCount++
+			if next.Body.ResumedHeight != loss.FirstHeight || original.Clone().ApplyBody(next.Body, nil) == nil {
 				t.Fatalf("the next block resumes from height %d, expected %d and a refusal by the state of the lost blocks", next.Body.ResumedHeight, loss.FirstHeight)
 			}
 		}

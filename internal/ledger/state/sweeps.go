@@ -10,7 +10,8 @@ func (s *State) limitToAvailable(sweep *block.Operation, index uint64, resolved 
 	var payer accountUpdate
 	s.loadAccount(index, &payer)
 	amount := min(sweep.Amount, payer.GetAvailable())
-	if resolved.Shortfall = sweep.Amount - amount; resolved.Shortfall != 0 {
+	resolved.Shortfall = sweep.Amount - amount
+	if resolved.Shortfall != 0 {
 		s.copyAsOfHeight(sweep, resolved)
 	}
 	return amount

@@ -262,7 +262,8 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	}
 	amount, isForced := operation.Amount, false
 	if details := operation.Details; details != nil {
-		if isForced = details.Force; details.UpTo {
+		isForced = details.Force
+		if details.UpTo {
 			amount = s.limitToAvailable(operation, index, resolved)
 		}
 	}

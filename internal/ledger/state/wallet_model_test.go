@@ -59,7 +59,8 @@ func convertKey(key wallet.Key) block.Key {
 
 func convertLimits(limits wallet.Limits, absent block.Limit) (converted block.Limits) {
 	for kind, limit := range limits {
-		if converted[kind] = absent; limit.IsSet {
+		converted[kind] = absent
+		if limit.IsSet {
 			converted[kind] = block.NewLimit(uint64(limit.Amount))
 		}
 	}

@@ -16,7 +16,8 @@ func (c *testChain) adoptBlocks(expectedCount int, blocks ...block.RunBlock) {
 		list.Blocks = append(list.Blocks, NewBlockID(&blocks[index].Header).Encode())
 	}
 	claim.GetEpochClaim().Adopted = list
-	if c.expectEvents(claim, 1); len(c.state.Shards[0].Adopted) != expectedCount {
+	c.expectEvents(claim, 1)
+	if len(c.state.Shards[0].Adopted) != expectedCount {
 		c.t.Fatalf("the claim adopted %v, expected %d blocks", c.state.Shards[0].Adopted, expectedCount)
 	}
 }

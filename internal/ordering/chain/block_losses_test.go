@@ -35,7 +35,8 @@ func TestBlockLossKeepsTheMoneyAndTheAccountsAndEndsTheEpoch(t *testing.T) {
 	// The record stays in the configuration, and must end no later epoch.
 	c.expectEvents(newClaim(0, uint64(c.state.Shards[0].Epoch), "node-2", 2), 1)
 	epoch := c.state.Shards[0].Epoch
-	if c.expectEvents(c.newChange(func(config *wire.Config) { config.SuspendedShards = nil }), 1); c.state.Shards[0].Epoch != epoch {
+	c.expectEvents(c.newChange(func(config *wire.Config) { config.SuspendedShards = nil }), 1)
+	if c.state.Shards[0].Epoch != epoch {
 		t.Errorf("the reopening has started epoch %d, expected %d to continue", c.state.Shards[0].Epoch, epoch)
 	}
 }

@@ -160,7 +160,8 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 		if kind != kindSnapshot && kind != kindFirstSnapshot {
 			reader.Failf("kind %d is not a snapshot", kind)
 		}
-		if snapshot.View = readView(reader); kind == kindSnapshot {
+		snapshot.View = readView(reader)
+		if kind == kindSnapshot {
 			readAdditions(reader, snapshot.View)
 		}
 		snapshot.View.Clock = clock

@@ -162,7 +162,8 @@ func TestViewRefusesEventOfAnotherHistory(t *testing.T) {
 		"outbox":    func(b *OrderedBlock) { b.Outbox = nil },
 	} {
 		changed := *honest.Block
-		if change(&changed); view.ApplyEvent(Event{Block: &changed}) == nil {
+		change(&changed)
+		if view.ApplyEvent(Event{Block: &changed}) == nil {
 			t.Fatalf("an event with another %s was applied", name)
 		}
 	}

@@ -83,7 +83,8 @@ func (d *Download) HandleChunk(chunk *wire.ChainSnapshotChunk) {
 	if len(chunk.GetData()) == 0 || !d.chunks.AcceptChunk(chunk.GetDownloadId(), chunk.GetOffset()) {
 		return
 	}
-	switch d.data = append(d.data, chunk.GetData()...); {
+	d.data = append(d.data, chunk.GetData()...)
+	switch {
 	case len(d.data) >= maxSnapshotBytes:
 		d.finish(Result{}, fmt.Errorf("snapshot from %s exceeds the limit of %d bytes", d.Source, maxSnapshotBytes))
 	case chunk.GetIsLast():

@@ -118,7 +118,8 @@ func decodePositionSlot(chainID block.Hash, slot *[positionSlotBytes]byte) (posi
 	reader := codec.NewReader(content)
 	reader.ReadVersion(positionFormatVersion)
 	var storedChainID block.Hash
-	if reader.ReadFixed(storedChainID[:]); storedChainID != chainID {
+	reader.ReadFixed(storedChainID[:])
+	if storedChainID != chainID {
 		reader.Failf("it belongs to chain %s, expected %s", storedChainID, chainID)
 	}
 	position := &wire.LogPosition{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}

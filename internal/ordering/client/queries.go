@@ -58,7 +58,8 @@ func (q *query) checkPage(sender *orderer, reply *wire.ChainReply) error {
 		return nil
 	case q.message.GetKind() == wire.ChainQuery_KIND_SHARD:
 		tip, coldHeight := &q.view.Shards[shard], chain.GetColdHeight(q.view.Config)
-		if last = uint64(tip.Number); count == 0 && coldHeight > 0 && !slices.Contains(q.emptySenders, sender) {
+		last = uint64(tip.Number)
+		if count == 0 && coldHeight > 0 && !slices.Contains(q.emptySenders, sender) {
 			q.emptySenders = append(q.emptySenders, sender)
 		}
 		if tip.Height < coldHeight || len(q.emptySenders) >= chain.ComputeMajority(len(q.view.Config.GetOrderers())) {
@@ -178,7 +179,8 @@ func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration, mayProb
 		if shouldProbe {
 			timeout = c.catchUpTimer.GetTimeout(catchUpTimeout)
 		}
-		if timeout = max(pending.maxStepDelay, c.GetStepDelay()).GetTimeout(timeout, requestSteps); c.loop.Now().Sub(pending.startTime) > timeout {
+		timeout = max(pending.maxStepDelay, c.GetStepDelay()).GetTimeout(timeout, requestSteps)
+		if c.loop.Now().Sub(pending.startTime) > timeout {
 			if shouldProbe {
 				c.catchUpTimer.Expire()
 			}

@@ -160,7 +160,8 @@ func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
 		return
 	}
 	majority := chain.ComputeMajority(len(c.routes.orderers))
-	if round.replies = append(round.replies, termReply{sender, reply}); len(round.replies) == majority {
+	round.replies = append(round.replies, termReply{sender, reply})
+	if len(round.replies) == majority {
 		c.reads.roundTrip.Observe(min(c.loop.Now().Sub(round.startTime), time.Duration(round.tickCount+1)*tickInterval))
 	}
 	round.incarnationNumbers = round.incarnationNumbers.Merge(reply.GetIncarnationNumbers())

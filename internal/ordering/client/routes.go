@@ -223,7 +223,8 @@ func (r *routes) chooseSource(current *orderer, mayImprove bool) *orderer {
 func (r *routes) chooseTarget(source *orderer, retryCount int) *orderer {
 	target := r.leader
 	if target == nil || target.silence.IsSilent() {
-		if target = source; !r.isServing(source) {
+		target = source
+		if !r.isServing(source) {
 			target = nil
 		}
 	}

@@ -37,7 +37,8 @@ func (s *suspendTracker) observeHeartbeat(now time.Time, correction time.Duratio
 		return
 	}
 	previous := s.observedTime
-	if s.observedTime = max(previous, s.readSuspendedTime()); s.observedTime-previous > ledgertime.MaxOffset {
+	s.observedTime = max(previous, s.readSuspendedTime())
+	if s.observedTime-previous > ledgertime.MaxOffset {
 		s.confirmableAt = now.Add(2 * ledgertime.MaxReadingAge)
 	}
 	covered := s.observedTime

@@ -10,7 +10,8 @@ func TestStaleHeartbeatsDoNotEndTheLagOfASuspend(t *testing.T) {
 	for _, step := range []struct{ elapsed, correction, expectedLag time.Duration }{
 		{0, -time.Second, time.Minute}, {time.Second, 20 * time.Second, 40 * time.Second}, {10 * time.Second, 0, 0},
 	} {
-		if tracker.observeHeartbeat(now.Add(step.elapsed), step.correction); tracker.getLag() != step.expectedLag {
+		tracker.observeHeartbeat(now.Add(step.elapsed), step.correction)
+		if tracker.getLag() != step.expectedLag {
 			t.Errorf("the lag is %v after %v, expected %v", tracker.getLag(), step.elapsed, step.expectedLag)
 		}
 	}

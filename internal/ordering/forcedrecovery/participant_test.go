@@ -70,7 +70,8 @@ func TestRetirementsAreDurableBeforeTheReplyAndReachAProcessThatStarts(t *testin
 	} {
 		empty := startTestProcess(t, scheduler, network, peer, scheduler.NewDisk())
 		empty.Network.Send(orderer.Name, firstMessage)
-		if scheduler.RunFor(time.Second); !proto.Equal(empty.refused, expected) {
+		scheduler.RunFor(time.Second)
+		if !proto.Equal(empty.refused, expected) {
 			t.Errorf("%s refuses %v, expected %v", peer.Name, empty.refused, expected)
 		}
 	}

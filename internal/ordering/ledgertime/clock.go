@@ -12,8 +12,8 @@ import (
 const (
 	// MaxOffset is the largest difference between two clocks that is not a step.
 	MaxOffset = 2 * time.Second
-	// StepDelay is how long a step of the wall clocks must last before ledger time follows it.
-	StepDelay = 15 * time.Minute
+	// StepoutInterval is how long a step of the wall clocks must last before ledger time follows it.
+	StepoutInterval = 15 * time.Minute
 	// slewDivisor limits the correction of a small offset to 500 ppm.
 	slewDivisor = 2000
 	// slowdownDivisor makes ledger time run at half speed to follow a backward step.
@@ -131,7 +131,8 @@ func (c *Clock) ObserveNode(sample Sample, maxLag time.Duration) {
 // ObserveNodeRoundTrip takes the time from a request to a node's report. The highest report counts, so the shortest round
 // trip bounds how much too low it is.
 func (c *Clock) ObserveNodeRoundTrip(roundTrip time.Duration) {
-	if roundTrip = max(roundTrip, time.Microsecond); c.nodeRoundTrip == 0 || roundTrip < c.nodeRoundTrip {
+	roundTrip = max(roundTrip, time.Microsecond)
+	if c.nodeRoundTrip == 0 || roundTrip < c.nodeRoundTrip {
 		c.nodeRoundTrip = roundTrip
 	}
 }
@@ -185,7 +186,8 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	// A node's report may be as old as any that has been replaced since.
 	c.maxReportDelay = max(c.maxReportDelay, maxDelay)
 	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+min(max(c.maxReportDelay, c.nodeRoundTrip), maxStartDelay)
-	if c.startWait += elapsed; c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
+	c.startWait += elapsed
+	if c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
 		return
 	}
 	value := known.Time()
@@ -203,7 +205,8 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 // clock suggests that they have, it returns false until those reports have been replaced or have expired.
 func (c *Clock) startAt(value time.Time, maxDelay time.Duration, own Reading, elapsed time.Duration) bool {
 	if min(maxDelay, own.WallTime.Time().Sub(value)) > MaxOffset {
-		if c.reportWait += elapsed; c.reportWait < MaxReadingAge+peerTimeout {
+		c.reportWait += elapsed
+		if c.reportWait < MaxReadingAge+peerTimeout {
 			return false
 		}
 		c.startError = min(maxDelay, maxRestartGap)
@@ -221,14 +224,15 @@ func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
 	switch {
 	case c.step.Size == 0:
 		correction = offsetRange{-elapsed / slewDivisor, elapsed / slewDivisor}.clamp(offset)
-	case c.step.Age >= StepDelay, offset > 0 && offset <= c.startError:
+	case c.step.Age >= StepoutInterval, offset > 0 && offset <= c.startError:
 		correction = max(offset, -elapsed/slowdownDivisor)
 	}
 	if ledger := listOffsets(readings, c.value, getLedgerTime); len(ledger) > 0 {
 		correction = reconcileWithPeers(correction, ledger, wall)
 	}
 	c.value = c.value.Add(correction)
-	if c.startError = min(c.startError-max(correction, 0), wall.high-correction); c.startError <= MaxOffset {
+	c.startError = min(c.startError-max(correction, 0), wall.high-correction)
+	if c.startError <= MaxOffset {
 		c.startError = 0
 	}
 	c.trackLag(wall, correction)

@@ -164,7 +164,7 @@ func TestLastingForwardStepIsAdoptedDespiteRestarts(t *testing.T) {
 	g := newGroup(t)
 	setWallOffset(day, g.hosts...)
 	for _, h := range g.hosts {
-		g.runFor(StepDelay/5 - time.Second)
+		g.runFor(StepoutInterval/5 - time.Second)
 		g.restartHosts(h)
 	}
 	g.runFor(4 * time.Second)
@@ -177,7 +177,7 @@ func TestLastingForwardStepIsAdoptedDespiteRestarts(t *testing.T) {
 func TestSecondStepDoesNotInheritTheAgeOfTheFirst(t *testing.T) {
 	g := newGroup(t)
 	setWallOffset(time.Hour, g.hosts...)
-	g.runFor(StepDelay - time.Minute)
+	g.runFor(StepoutInterval - time.Minute)
 	setWallOffset(year, g.hosts...)
 	g.runFor(10 * time.Minute)
 	g.requireError(0, 0)
@@ -190,9 +190,9 @@ func TestPauseDoesNotAgeAStep(t *testing.T) {
 	// The reports arrive during the pause, so the host has them at its first update.
 	h, peers := g.hosts[0], []Reading{*g.hosts[1].report, *g.hosts[2].report}
 	for index := range peers {
-		peers[index].MinAge, peers[index].MaxAge = StepDelay, StepDelay
+		peers[index].MinAge, peers[index].MaxAge = StepoutInterval, StepoutInterval
 	}
-	h.Update(h.monotonicTime.Add(StepDelay), Reading{WallTime: block.NewTimestamp(g.now.Add(day + StepDelay))}, peers)
+	h.Update(h.monotonicTime.Add(StepoutInterval), Reading{WallTime: block.NewTimestamp(g.now.Add(day + StepoutInterval))}, peers)
 	if step := h.GetStep(); step.Size != day || step.Age > 2*time.Second {
 		t.Errorf("the pending step is %+v, expected a day with an age of at most 2 s", step)
 	}
@@ -201,7 +201,7 @@ func TestPauseDoesNotAgeAStep(t *testing.T) {
 func TestLastingBackwardStepIsFollowedAtHalfSpeed(t *testing.T) {
 	g := newGroup(t)
 	setWallOffset(-time.Minute, g.hosts...)
-	g.runFor(StepDelay)
+	g.runFor(StepoutInterval)
 	g.requireError(0, 0)
 	g.runFor(time.Minute)
 	g.requireError(-30*time.Second, -29*time.Second)
@@ -215,7 +215,7 @@ func TestTwoWrongWallClocksNeverMoveLedgerTime(t *testing.T) {
 		g := newGroup(t)
 		g.hosts[3].isSuspended, g.hosts[4].isSuspended = true, true
 		setWallOffset(offset, g.hosts[:2]...)
-		g.runFor(2 * StepDelay)
+		g.runFor(2 * StepoutInterval)
 		g.requireError(0, 0)
 	}
 }
@@ -252,7 +252,7 @@ func TestSuspendedHostsTakeTheTimeFromOneThatKeptRunning(t *testing.T) {
 func TestSuspendOfAllHostsIsAPendingStep(t *testing.T) {
 	g := newGroup(t)
 	g.suspendHosts(time.Minute, g.hosts...)
-	g.runFor(StepDelay - time.Second)
+	g.runFor(StepoutInterval - time.Second)
 	g.requireError(-time.Minute, -time.Minute)
 	g.runFor(2 * time.Second)
 	g.requireError(0, 0)
@@ -291,7 +291,7 @@ func TestRestartOfAllHosts(t *testing.T) {
 			g.runFor(peerTimeout)
 			g.requireError(test.expectedError, test.expectedError)
 			setWallOffset(0, g.hosts...)
-			g.runFor(StepDelay)
+			g.runFor(StepoutInterval)
 			g.requireError(-time.Second, 0)
 		})
 	}
@@ -359,7 +359,8 @@ func TestLeadChangesOnlyOnEvidence(t *testing.T) {
 		g.delay = stage.delay
 		setWallOffset(stage.wallOffset, g.hosts...)
 		g.suspendHosts(2*time.Second, g.hosts[:stage.silentCount]...)
-		if lead = g.hosts[4].ReviseLead(lead); lead != stage.expected {
+		lead = g.hosts[4].ReviseLead(lead)
+		if lead != stage.expected {
 			t.Fatalf("the lead is %v in the stage %+v", lead, stage)
 		}
 	}

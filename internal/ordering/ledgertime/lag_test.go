@@ -37,7 +37,7 @@ func TestLagOfALongStopOutlastsRestartsUntilTheStepIsAdopted(t *testing.T) {
 	}
 	g.runFor(3 * time.Second)
 	g.requireMaxLag(day)
-	g.runFor(StepDelay)
+	g.runFor(StepoutInterval)
 	g.requireMaxLag(0)
 
 	setWallOffset(day, g.hosts[:2]...)

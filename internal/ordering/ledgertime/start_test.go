@@ -41,7 +41,8 @@ func TestReportThatWaitedOutAPauseStartsNoLedgerTime(t *testing.T) {
 			if age <= MaxReadingAge {
 				peers[1] = Reading{WallTime: sentAt, LedgerTime: ledgerTime, LoggedTime: loggedTime, MinAge: age, MaxAge: age + pause}
 			}
-			if clock.Update(now, fresh, peers); clock.GetTime(now) != 0 && clock.GetTime(now) != fresh.WallTime {
+			clock.Update(now, fresh, peers)
+			if clock.GetTime(now) != 0 && clock.GetTime(now) != fresh.WallTime {
 				t.Fatalf("after the old report of a %s peer, ledger time is %v, expected %v", name, clock.GetTime(now).Time(), now)
 			}
 		}

@@ -110,7 +110,8 @@ func (a *applier) prepareEntries(entries []*raftpb.Entry) {
 		if existing := a.preparations[index]; index > a.position.GetIndex() && (existing == nil || existing.entry.GetTerm() != entry.GetTerm()) {
 			// Each new leader appends an entry without data.
 			p := &preparation{entry: entry, isDone: len(entry.GetData()) == 0}
-			if a.preparations[index] = p; !p.isDone {
+			a.preparations[index] = p
+			if !p.isDone {
 				started = append(started, p)
 			}
 		}

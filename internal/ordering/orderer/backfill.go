@@ -98,7 +98,8 @@ func (b *backfill) advanceTip(target *chainTip, tip chainTip) {
 
 func (b *backfill) sendRequest() {
 	b.timer.Renew()
-	if b.isRefused, b.retryTick = false, b.tickCount+backfillTicks; len(b.peers) > 0 {
+	b.isRefused, b.retryTick = false, b.tickCount+backfillTicks
+	if len(b.peers) > 0 {
 		b.network.Send(b.peers[b.peerIndex].name, &wire.ChainQuery{
 			RequestId: b.requestID, From: uint64(b.tip.height) + 1, MaxHeight: uint64(b.target.height), Limit: backfillRecords, WithProofs: true,
 		})

@@ -56,7 +56,8 @@ func restoreChain(chain *storage.Chain, state *chain.State, records iter.Seq2[*w
 		if err := tip.appendRecord(record); err != nil {
 			return err
 		}
-		if batch = append(batch, record); len(batch) == restoreBatchRecords {
+		batch = append(batch, record)
+		if len(batch) == restoreBatchRecords {
 			if err := chain.Write(batch, tip.height, false); err != nil {
 				return err
 			}

@@ -179,7 +179,8 @@ func TestOrderersRepairADifferentDamagedRecordOnEach(t *testing.T) {
 	c.nodes[0].client.ListEntries(1, len(records), true, func([]client.ChainRecord, error) {})
 	c.RunFor(10 * time.Second)
 	for _, host := range c.orderers {
-		if c.requireStoredChain(host); hasQuarantinedData(host) {
+		c.requireStoredChain(host)
+		if hasQuarantinedData(host) {
 			t.Errorf("%s has kept damaged data after its repair, or has discarded its log", host.name)
 		}
 	}
@@ -209,11 +210,13 @@ func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
 	c := restartDuringReadErrors(t)
 	c.cutPower(c.orderers...)
 	c.startMachines(c.orderers...)
-	if c.orderBlocks(1); c.exposedHeight != 3 {
+	c.orderBlocks(1)
+	if c.exposedHeight != 3 {
 		t.Errorf("height is %d, expected 3", c.exposedHeight)
 	}
 	for _, host := range c.orderers {
-		if c.requireStoredChain(host); hasQuarantinedData(host) {
+		c.requireStoredChain(host)
+		if hasQuarantinedData(host) {
 			t.Errorf("%s still has data in \"damaged\"", host.name)
 		}
 	}
@@ -222,7 +225,8 @@ func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
 func TestOrderersThatAllStartDuringReadErrorsResumeWithoutARestart(t *testing.T) {
 	t.Parallel()
 	c := restartDuringReadErrors(t)
-	if c.requireNoError(c.proposeBlockWithRetries()); c.exposedHeight != 3 {
+	c.requireNoError(c.proposeBlockWithRetries())
+	if c.exposedHeight != 3 {
 		t.Errorf("height is %d, expected 3", c.exposedHeight)
 	}
 	for _, host := range c.orderers {
@@ -270,7 +274,8 @@ func TestOrderersOutlastALongReadOutage(t *testing.T) {
 			host.readError = nil
 		}
 		c.RunFor(10 * time.Second)
-		if c.requireNoError(c.proposeBlockWithRetries()); c.exposedHeight != 41 {
+		c.requireNoError(c.proposeBlockWithRetries())
+		if c.exposedHeight != 41 {
 			t.Errorf("after an outage of %d orderers the height is %d, expected 41", affectedCount, c.exposedHeight)
 		}
 		c.RunFor(10 * time.Second)

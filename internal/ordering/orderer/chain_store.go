@@ -85,7 +85,8 @@ func (c *chainStore) queueRecord(record *wire.ChainRecord, tip chainTip) {
 	if c.unverifiedTip == nil || tip.height <= c.unverifiedTip.height {
 		c.completeHeight = tip.height
 	}
-	if c.queued, c.isDirty = append(c.queued, record), true; tip.height > c.lastTip.height {
+	c.queued, c.isDirty = append(c.queued, record), true
+	if tip.height > c.lastTip.height {
 		c.lastTip = tip
 	}
 }
@@ -159,7 +160,8 @@ func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply
 		var reply *wire.ChainReply
 		var err error
 		c.loop.Go(func() { reply, err = c.storage.Query(query) }, func() {
-			if c.runningQueryCount--; err != nil {
+			c.runningQueryCount--
+			if err != nil {
 				c.handleReadError(err, func() error {
 					_, err := c.storage.Query(query)
 					return err

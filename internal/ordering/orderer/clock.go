@@ -72,7 +72,8 @@ func (c *ledgerClock) detectSuspend() {
 		return
 	}
 	previous := c.suspendedTime
-	if c.suspendedTime = max(previous, c.options.ReadSuspendedTime()); c.getTime() != 0 {
+	c.suspendedTime = max(previous, c.options.ReadSuspendedTime())
+	if c.getTime() != 0 {
 		c.clock.ObserveSuspend(c.loop.Now(), c.suspendedTime-previous)
 	}
 }

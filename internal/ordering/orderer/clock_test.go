@@ -157,7 +157,7 @@ func TestLedgerTimeIsRightFifteenMinutesAfterALongStop(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	// Fewer processes save real time. The two orderers then have to learn the step's age.
 	c.cutPower(c.listMachines()[3:]...)
-	c.RunFor(ledgertime.StepDelay - 4*time.Second)
+	c.RunFor(ledgertime.StepoutInterval - 4*time.Second)
 	c.startMachines(c.listMachines()...)
 	c.requireTimeOffset(-day, 2*time.Second)
 	c.requirePendingStep(day, 2*time.Second)

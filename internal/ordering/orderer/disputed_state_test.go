@@ -131,7 +131,8 @@ func TestThreeOrderersDoNotOutvoteOneWhileTheFifthIsAbsent(t *testing.T) {
 		c.startMachines(fourth)
 		c.requireDispute()
 		c.requireWaitingFor(three[0], "the operator to choose")
-		if c.startMachines(fifth); wrongCount == 3 {
+		c.startMachines(fifth)
+		if wrongCount == 3 {
 			c.requireDispute()
 			continue
 		}

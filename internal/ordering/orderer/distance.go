@@ -36,7 +36,8 @@ func (l *location) observeRoundTrip(heartbeat *wire.PeerHeartbeat, roundTrip tim
 	if heartbeat.EchoHoldTime == nil || convertMicroseconds(heartbeat.GetEchoHoldTime()) > maxEchoHoldTime {
 		return
 	}
-	if roundTrip = roundTrip.Truncate(time.Millisecond); roundTrip < minRegionRoundTrip {
+	roundTrip = roundTrip.Truncate(time.Millisecond)
+	if roundTrip < minRegionRoundTrip {
 		roundTrip = 0
 	}
 	if !l.hasRoundTrip || roundTrip < l.shortestRoundTrip {
@@ -46,7 +47,8 @@ func (l *location) observeRoundTrip(heartbeat *wire.PeerHeartbeat, roundTrip tim
 
 func (l *location) tick(heartbeat *wire.PeerHeartbeat) {
 	distance, hasDistance := convertMicroseconds(heartbeat.GetDistance()), heartbeat != nil && heartbeat.Distance != nil
-	if l.settledTicks++; distance != l.distance || hasDistance != l.hasDistance {
+	l.settledTicks++
+	if distance != l.distance || hasDistance != l.hasDistance {
 		l.distance, l.hasDistance, l.settledTicks = distance, hasDistance, 0
 	}
 }

@@ -26,7 +26,8 @@ func (c *cluster) switchInstance(host, paused *machine) {
 	if host.process != nil {
 		host.process.Pause()
 	}
-	if *host, *paused = *paused, *host; host.process != nil {
+	*host, *paused = *paused, *host
+	if host.process != nil {
 		c.network.Attach(host.process, wire.Peer{Name: host.name, Role: wire.RoleOrderer}).Handler = host.orderer.HandleMessage
 		host.process.Resume()
 	}

@@ -111,7 +111,8 @@ func (e *election) tick() {
 		if !leader.silence.IsSilent() && e.raft.peers.countOtherCandidates() == 0 {
 			e.stall.penalty = 0
 		}
-		if e.ticksSinceLeaderMessage++; e.hasLostLeader(leader) {
+		e.ticksSinceLeaderMessage++
+		if e.hasLostLeader(leader) {
 			e.suspectPeer(leader)
 		}
 	}
@@ -122,7 +123,8 @@ func (e *election) tick() {
 func (e *election) shortenWaits() {
 	campaignTime, responseTimeout, wasMajorityHeard := e.getCampaignTime(), e.raft.peers.getResponseTimeout(), e.isMajorityHeard
 	e.backoff, e.leaderlessTime = min(e.backoff, 2*campaignTime), max(e.leaderlessTime, -campaignTime)
-	if e.isMajorityHeard = responseTimeout > 0; e.isMajorityHeard {
+	e.isMajorityHeard = responseTimeout > 0
+	if e.isMajorityHeard {
 		e.quorumTime = min(e.quorumTime, max(minQuorumTimeout, responseTimeout))
 		if !wasMajorityHeard && e.raft.BasicStatus().RaftState == raft.StatePreCandidate {
 			e.backoff = 0
@@ -136,7 +138,8 @@ func (e *election) stepDown() {
 	e.logger.Warn("giving up the ordering leadership, since heartbeats pass but entries or proposals do not", "timeout", e.stall.timeout)
 	e.requireActiveMajority()
 	e.requireActiveMajority()
-	if e.raft.processReady(); e.raft.isLeader() {
+	e.raft.processReady()
+	if e.raft.isLeader() {
 		return
 	}
 	status, log := e.raft.BasicStatus(), e.raft.log
@@ -182,7 +185,8 @@ func (e *election) restartQuorumTimer() {
 
 // checkQuorum abandons a handover at the end of each period, and steps down unless a majority has answered in it.
 func (e *election) checkQuorum() {
-	if e.quorumTime -= tickInterval; e.quorumTime <= 0 {
+	e.quorumTime -= tickInterval
+	if e.quorumTime <= 0 {
 		e.restartQuorumTimer()
 		e.raft.TransferLeader(e.raft.peers.self.id)
 		e.requireActiveMajority()
@@ -273,7 +277,8 @@ func (e *election) handleVoteRequest(request *raftpb.Message, voteNonce uint64) 
 		e.hasYielded = true
 	}
 	e.ignoreAbandonedEntries(request, candidate)
-	if e.raft.stepMessage(request); e.raft.getTerm() > term {
+	e.raft.stepMessage(request)
+	if e.raft.getTerm() > term {
 		e.noteNewTerm()
 	}
 }

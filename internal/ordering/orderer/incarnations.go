@@ -56,7 +56,8 @@ func (m *member) mergeNumbers(numbers wire.IncarnationNumbers) bool {
 			m.replaceIncarnation(other, 0)
 		}
 	}
-	if m.storeNumbers(merged); isReplaced {
+	m.storeNumbers(merged)
+	if isReplaced {
 		m.chooseNumber()
 	}
 	return !m.loop.isStopped

@@ -174,7 +174,8 @@ func TestRunsThatOvertakeHeartbeatsDoNotDeposeTheLeader(t *testing.T) {
 	for _, deliver := range deliveries {
 		deliver()
 	}
-	if c.RunFor(5 * time.Second); leader.orderer.Status().GetTerm() != term {
+	c.RunFor(5 * time.Second)
+	if leader.orderer.Status().GetTerm() != term {
 		t.Errorf("the leader of an idle chain was replaced:\n%s", c.describeOrderers())
 	}
 }

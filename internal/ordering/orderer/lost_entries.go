@@ -20,7 +20,8 @@ func (m *member) checkExposedPosition(node string, exposed *wire.LogPosition) {
 	// known is committed in a later term, or ends the log of the leader that wrote exposed. Another leader's log proves
 	// nothing before it has committed, since a later one may still commit an earlier term's entry.
 	known, isComplete := m.applier.position, m.applier.position.GetTerm() > exposed.GetTerm()
-	if m.raft.processReady(); m.raft.isLeader() && m.raft.getTerm() == exposed.GetTerm() {
+	m.raft.processReady()
+	if m.raft.isLeader() && m.raft.getTerm() == exposed.GetTerm() {
 		known, isComplete = m.raft.log.getLastPosition(), true
 	}
 	// The term is 0 if the entry is compacted.

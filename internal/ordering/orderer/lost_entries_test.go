@@ -104,7 +104,8 @@ func TestDeposedLeaderDoesNotHaltForAnEarlierTermsEntry(t *testing.T) {
 	}
 	second, _ := c.waitForLeader()
 	second.orderer.HandleMessage(wire.Peer{Name: c.nodes[0].name, Role: wire.RoleNode}, &wire.RecoveryReply{Position: exposed})
-	if c.RunFor(100 * time.Millisecond); second.orderer.Status().GetRole() == "halted" {
+	c.RunFor(100 * time.Millisecond)
+	if second.orderer.Status().GetRole() == "halted" {
 		t.Errorf("the orderer has halted, and waits for %s", second.orderer.Status().GetWaitingFor())
 	}
 }
@@ -150,7 +151,8 @@ func TestRecoveryThroughTheNodesHearsANodeThatItDoesNotKnow(t *testing.T) {
 		c.network.Heal()
 		c.startMachines(holder)
 		c.waitForConvergence()
-		if c.orderBlocks(1); c.exposedHeight != 4 {
+		c.orderBlocks(1)
+		if c.exposedHeight != 4 {
 			t.Errorf("height is %d, expected 4", c.exposedHeight)
 		}
 	}
@@ -203,7 +205,8 @@ func TestNodeDetectsAForkInTheSameTerm(t *testing.T) {
 			c.orderBlocks(3)
 			term = c.orderers[0].orderer.Status().GetTerm()
 		})
-		if c.forkChain(blockCount); c.orderers[0].orderer.Status().GetTerm() != term {
+		c.forkChain(blockCount)
+		if c.orderers[0].orderer.Status().GetTerm() != term {
 			t.Fatalf("the fork does not use term %d again:\n%s", term, c.describeOrderers())
 		}
 		c.waitForConvergence()
@@ -234,7 +237,8 @@ func TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain(t *testing.T) {
 	for _, blockCount := range []int{8, 60} {
 		c := startCluster(t, 1)
 		c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
-		if c.forkConfig(blockCount); blockCount == 60 {
+		c.forkConfig(blockCount)
+		if blockCount == 60 {
 			c.restartWithoutFirstNode()
 		}
 		c.requireHaltForFirstNode()

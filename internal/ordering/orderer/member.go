@@ -215,7 +215,8 @@ func (m *member) handleAppliedEntry(proposal *wire.Proposal, events []chain.Even
 	m.checkpointer.countEntry(byteCount)
 	if len(events) > 0 && events[0].Config != nil {
 		m.publishConfig(events[0].Config)
-		if m.admission.observeConfig(events[0].Config); m.admission.additionVersion == events[0].Config.GetVersion() {
+		m.admission.observeConfig(events[0].Config)
+		if m.admission.additionVersion == events[0].Config.GetVersion() {
 			m.loop.Post(m.raft.writeCommitIndex) // A restarted orderer must know the node before it has a leader.
 		}
 	}
@@ -267,7 +268,8 @@ func (m *member) getServingTerm() uint64 {
 func (m *member) sendNodeHeartbeats() {
 	heartbeat := &wire.OrdererHeartbeat{Applied: m.applier.position, LedgerTime: uint64(m.clock.getTime()), IsStopping: m.election.isStopping}
 	heartbeat.MaxLag = uint64(m.clock.getMaxLag().Microseconds())
-	if m.announcedTerm = m.getServingTerm(); m.announcedTerm != 0 {
+	m.announcedTerm = m.getServingTerm()
+	if m.announcedTerm != 0 {
 		heartbeat.Leader = m.raft.getLeader().name
 	}
 	if m.raft.isLeader() {

@@ -31,7 +31,8 @@ func hasNode(config *wire.Config, name string) bool {
 
 // resetConfig takes the configuration of a checkpoint at position. All orderers have started from the one at index 1.
 func (a *nodeAdmission) resetConfig(config *wire.Config, position *wire.LogPosition) {
-	if a.config, a.additionVersion = config, config.GetVersion(); position.GetIndex() == 1 {
+	a.config, a.additionVersion = config, config.GetVersion()
+	if position.GetIndex() == 1 {
 		a.raiseKnownVersion(config.GetVersion())
 	}
 }

@@ -28,7 +28,8 @@ func TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode(t *testing.T) {
 	holders, oldDisk := c.commitOnBareMajority(0)
 	c.partitionNetwork(holders, c.nodes)
 	added := c.addNodeAndBlock(holders[2])
-	if c.RunFor(3 * time.Second); holders[2].orderer.Status().GetHeight() != 3 {
+	c.RunFor(3 * time.Second)
+	if holders[2].orderer.Status().GetHeight() != 3 {
 		t.Fatalf("height 3 is not committed:\n%s", c.describeOrderers())
 	}
 	c.cutPower(append(holders, added)...)
@@ -71,7 +72,8 @@ func TestRecoveryWaitsForANewNodeThatOnlyARestartedNodeHasSeen(t *testing.T) {
 	c.startMachines(slices.Concat(followers, c.nodes)...)
 	c.requireNoExposedBlockIsLost()
 	c.startMachines(leader)
-	if c.orderBlocks(1); c.exposedHeight != 4 {
+	c.orderBlocks(1)
+	if c.exposedHeight != 4 {
 		t.Errorf("height is %d, expected 4", c.exposedHeight)
 	}
 }

@@ -86,7 +86,8 @@ func newPeerSet(env *environment, config *wire.Config, ownName string) *peerSet 
 	s := &peerSet{environment: env, origin: env.loop.Now().Add(-time.Microsecond)}
 	for index, orderer := range config.GetOrderers() {
 		added := &peer{name: orderer.GetName(), id: uint64(index) + 1, silence: detector.Silence{MinTimeout: minPeerTimeout, MaxTimeout: maxPeerTimeout}}
-		if s.all = append(s.all, added); added.name == ownName {
+		s.all = append(s.all, added)
+		if added.name == ownName {
 			s.self = added
 		}
 	}
@@ -134,7 +135,8 @@ func (s *peerSet) tick() {
 	s.self.silence.Observe()
 	s.widenedTimeout = detector.WidenTimeouts(s.all, func(other *peer) *detector.Silence { return &other.silence })
 	for _, other := range s.all {
-		if other.slowTicks++; !s.isSlow(other, 0) {
+		other.slowTicks++
+		if !s.isSlow(other, 0) {
 			other.slowTicks = 0
 		}
 		other.stability.Tick(tickInterval, s.canLead(other) && other.slowTicks == 0)
@@ -236,14 +238,16 @@ func (s *peerSet) observeRun(sender *peer, proposal *wire.Proposal) {
 
 func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) {
 	if envelope.GetHeartbeat().GetForwardedRunCount() > max(sender.heartbeat.GetForwardedRunCount(), sender.receivedForwardCount) {
-		if sender.unreceivedForwardCount++; sender.unreceivedForwardCount == 1 {
+		sender.unreceivedForwardCount++
+		if sender.unreceivedForwardCount == 1 {
 			sender.unreceivedRunBytes = 0
 		}
 		sender.unreceivedRunBytes = max(sender.unreceivedRunBytes, envelope.GetHeartbeat().GetForwardedRunBytes())
 	}
 	sender.heartbeat, sender.digest, sender.heardAt = envelope.GetHeartbeat(), envelope.GetDigest(), s.loop.Now()
 	echoTime := sender.heartbeat.GetEchoTime()
-	if sender.hasMaxDelay = echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation; sender.hasMaxDelay {
+	sender.hasMaxDelay = echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation
+	if sender.hasMaxDelay {
 		sender.maxDelay = max(0, sender.heardAt.Sub(s.origin)-convertMicroseconds(echoTime))
 		sender.roundTrip.Observe(sender.maxDelay)
 		sender.location.observeRoundTrip(sender.heartbeat, sender.maxDelay)

@@ -91,7 +91,8 @@ func (q *proposalQueue) scheduleBatch(isUrgent bool) {
 func (q *proposalQueue) appendBatch() {
 	batch, timestamp := q.queued, q.clock.getTime()
 	// Raft takes no proposal during a handover. If that fails, or the ledger time is still unknown, a tick appends the batch.
-	if q.isBatchScheduled = false; !q.raft.isLeader() || timestamp == 0 || q.raft.BasicStatus().LeadTransferee != raft.None {
+	q.isBatchScheduled = false
+	if !q.raft.isLeader() || timestamp == 0 || q.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	if record := q.clock.takeRecord(); record != nil {

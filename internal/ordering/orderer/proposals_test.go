@@ -51,7 +51,8 @@ func TestSlowOrderersGetOnlyProbes(t *testing.T) {
 	for _, host := range c.orderers {
 		host.process.MaxWorkDelay = 400 * time.Millisecond
 	}
-	if c.proposeBurst()(); *sendCount == burstSize || *sendCount > burstSize+6 {
+	c.proposeBurst()()
+	if *sendCount == burstSize || *sendCount > burstSize+6 {
 		t.Errorf("the node sent %d proposals, expected %d and 1 to 6 probes", *sendCount, burstSize)
 	}
 }
@@ -65,7 +66,8 @@ func TestOneProbeRecoversAllLostProposals(t *testing.T) {
 	}
 	startTime, waitForResults := c.Now(), c.proposeBurst()
 	c.network.Filter = nil
-	if waitForResults(); c.Now()-startTime > 200*time.Millisecond {
+	waitForResults()
+	if c.Now()-startTime > 200*time.Millisecond {
 		t.Errorf("the results took %v, expected one timeout of 150 ms", c.Now()-startTime)
 	}
 }
@@ -101,7 +103,8 @@ func TestProposalsShareMessages(t *testing.T) {
 		return envelope.GetRaftMessage() != nil && from.Name == followers[0].name && to == leader.name
 	})
 	// The burst spans four batches and at most one heartbeat.
-	if c.proposeBurst()(); *messageCount > 6 {
+	c.proposeBurst()()
+	if *messageCount > 6 {
 		t.Errorf("a follower sent %d messages for %d proposals, expected at most 6", *messageCount, burstSize)
 	}
 }

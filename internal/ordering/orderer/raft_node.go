@@ -194,7 +194,8 @@ func (n *raftNode) appendToLog(message *raftpb.Message, mustSync bool) {
 
 // writeCommitIndex stores the commit index, which is otherwise written only with the next entry or vote.
 func (n *raftNode) writeCommitIndex() {
-	if n.processReady(); !n.loop.isStopped {
+	n.processReady()
+	if !n.loop.isStopped {
 		n.appendToLog(&raftpb.Message{}, true)
 	}
 }

@@ -77,7 +77,8 @@ func (c *cluster) runFaultPeriod() {
 		case 2:
 			c.restartWithDisk(host, host.disk.Clone())
 		case 3:
-			if failedDiskCount++; failedDiskCount <= maxFailedDisks {
+			failedDiskCount++
+			if failedDiskCount <= maxFailedDisks {
 				c.restartWithDisk(host, []*simulator.Disk{images[index].Clone(), c.NewDisk()}[c.Random.IntN(2)])
 			}
 		case 4:

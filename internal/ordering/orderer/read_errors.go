@@ -46,7 +46,8 @@ func (c *chainStore) retryRead(read func() error) {
 	c.loop.AfterFunc(backgroundTicks*tickInterval, func() {
 		var err error
 		c.loop.Go(func() { err = read() }, func() {
-			if c.readErrors.isRetrying = false; err == nil {
+			c.readErrors.isRetrying = false
+			if err == nil {
 				c.readErrors.damageTick = 0
 			} else {
 				c.handleReadError(err, read)

@@ -38,7 +38,8 @@ func (r *readServer) handleRequest(node string, request *wire.ReadIndexRequest) 
 	if r.raft.getLeader() == nil || len(r.batches) >= maxReadBatches {
 		return
 	}
-	if r.queued = append(r.queued, readRequest{node, request.GetRequestId()}); len(r.queued) == 1 {
+	r.queued = append(r.queued, readRequest{node, request.GetRequestId()})
+	if len(r.queued) == 1 {
 		r.loop.Post(r.submitBatch)
 	}
 }

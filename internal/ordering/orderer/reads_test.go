@@ -97,7 +97,8 @@ func TestReplyThatWaitedOutAPauseKeepsNoNodeHealthy(t *testing.T) {
 	c.RunFor(pause)
 	c.partitionNetwork([]*machine{node}, c.orderers)
 	node.process.Resume()
-	if c.RunFor(3 * time.Second); node.client.Health().Healthy {
+	c.RunFor(3 * time.Second)
+	if node.client.Health().Healthy {
 		t.Error("the node is healthy 3 s after it has resumed without any orderer")
 	}
 	if staleness := node.client.GetStaleness(); staleness < pause+3*time.Second {
@@ -110,7 +111,8 @@ func TestReplyThatWaitedOutAPauseKeepsNoNodeHealthy(t *testing.T) {
 	}
 	node.process.Suspend()
 	c.RunFor(pause)
-	if node.process.Resume(); node.client.GetStaleness() < pause {
+	node.process.Resume()
+	if node.client.GetStaleness() < pause {
 		t.Errorf("the staleness is %v, expected it to include the suspend of %v", node.client.GetStaleness(), pause)
 	}
 }

@@ -91,7 +91,8 @@ func TestWholeClusterRestarts(t *testing.T) {
 
 	c.cutPower(c.listMachines()...)
 	c.startMachines(c.listMachines()[1:]...)
-	if c.orderBlocks(1); c.exposedHeight != 7 {
+	c.orderBlocks(1)
+	if c.exposedHeight != 7 {
 		t.Errorf("height is %d, expected 7", c.exposedHeight)
 	}
 }
@@ -140,7 +141,8 @@ func TestLostEntriesStopOrderingUntilAHolderReturns(t *testing.T) {
 			c.requireWaitingFor(holders[0], test.waitingFor)
 
 			c.startMachines(holders[1], c.nodes[0])
-			if c.orderBlocks(1); c.exposedHeight != 6 {
+			c.orderBlocks(1)
+			if c.exposedHeight != 6 {
 				t.Errorf("height is %d, expected 6", c.exposedHeight)
 			}
 		})
@@ -206,7 +208,8 @@ func TestCampaignDoesNotOutliveAVotersRestart(t *testing.T) {
 	c.orderBlocks(1)
 	c.RunFor(time.Second)
 	lateVoter.orderer.HandleMessage(wire.Peer{Name: candidate.name, Role: wire.RoleOrderer}, delayed)
-	if c.RunFor(time.Second); lateVoter.orderer.Status().GetTerm() != term {
+	c.RunFor(time.Second)
+	if lateVoter.orderer.Status().GetTerm() != term {
 		t.Errorf("%s cast the deciding vote for a candidate that lacks a final block", lateVoter.name)
 	}
 }
@@ -278,7 +281,8 @@ func TestFencedNodeIgnoresADelayedUpdate(t *testing.T) {
 	c.restartWithDisk(holders[0], oldDisk)
 	c.waitForLeader()
 	deliver()
-	if c.RunFor(time.Second); c.exposedHeight != 2 {
+	c.RunFor(time.Second)
+	if c.exposedHeight != 2 {
 		t.Errorf("%s exposed height %d, which the new leader lacks", node.name, c.exposedHeight)
 	}
 }
@@ -297,7 +301,8 @@ func TestLastReplyOfADeadPeerDoesNotBlockRecovery(t *testing.T) {
 	c.requireWaitingFor(restarted, dead.name)
 	c.cutPower(leader)
 	c.network.Heal()
-	if c.orderBlocks(1); c.exposedHeight != 3 {
+	c.orderBlocks(1)
+	if c.exposedHeight != 3 {
 		t.Errorf("height is %d, expected 3", c.exposedHeight)
 	}
 }

@@ -121,7 +121,8 @@ func TestNodeLearnsOfItsRemovalInALaterTermOnceAllOrderersHaveAppliedIt(t *testi
 	c.cutPower(oldLeader)
 	c.orderBlocks(1)
 	c.network.Heal()
-	if c.RunFor(3 * time.Second); hasExposedRemoval(removed) {
+	c.RunFor(3 * time.Second)
+	if hasExposedRemoval(removed) {
 		t.Fatal("node-4 has received a position that one orderer lacks")
 	}
 	c.startMachines(oldLeader)
@@ -146,7 +147,8 @@ func TestRemovedNodeReceivesNoFirstSnapshot(t *testing.T) {
 	c.waitForConvergence()
 	isDropping, requestCount = false, 0
 	c.waitUntil("a snapshot request after the removal", func() bool { return requestCount > 0 })
-	if c.RunFor(3 * time.Second); removed.client.View() != nil {
+	c.RunFor(3 * time.Second)
+	if removed.client.View() != nil {
 		t.Errorf("node-4 has exposed height %d after its removal at height 0", removed.client.View().Height)
 	}
 }

@@ -49,7 +49,8 @@ func TestRunningNodeHaltsAForkInTheSameTerm(t *testing.T) {
 			c.orderBlocks(3)
 			term, resume = c.orderers[0].orderer.Status().GetTerm(), c.pauseFirstNode()
 		})
-		if c.forkChain(8); c.orderers[0].orderer.Status().GetTerm() != term {
+		c.forkChain(8)
+		if c.orderers[0].orderer.Status().GetTerm() != term {
 			t.Fatalf("the fork does not use term %d again:\n%s", term, c.describeOrderers())
 		}
 		c.waitForConvergence()
@@ -92,7 +93,8 @@ func TestNodeWithoutALinkToTheLeaderHaltsAFork(t *testing.T) {
 		c := startCluster(t, 1)
 		var resume func()
 		c.rollBackAfter(func() {
-			if c.orderBlocks(20); !isRestarted {
+			c.orderBlocks(20)
+			if !isRestarted {
 				resume = c.pauseFirstNode()
 			}
 		})

@@ -78,7 +78,8 @@ func (s *scenario) runCommand(_ *testing.T, data *datadriven.TestData) string {
 	var operands []string
 	options := map[string][]string{"max-latency": {"1h"}, "nodes": {"n1", "n2", "n3"}}
 	for _, argument := range data.CmdArgs {
-		if options[argument.Key] = argument.Vals; len(argument.Vals) == 0 {
+		options[argument.Key] = argument.Vals
+		if len(argument.Vals) == 0 {
 			operands = append(operands, argument.Key)
 		}
 	}
@@ -190,7 +191,8 @@ func (s *scenario) runLoad(duration time.Duration, nodes []*machine, maxLatency 
 			startTime := s.Now()
 			send(func(err error) {
 				s.requireNoError(err)
-				if worstLatency = max(worstLatency, s.Now()-startTime); s.Now() < deadline {
+				worstLatency = max(worstLatency, s.Now()-startTime)
+				if s.Now() < deadline {
 					s.AfterFunc(s.DrawDuration(0, 40*time.Millisecond), sendNext)
 				} else {
 					activeCount--

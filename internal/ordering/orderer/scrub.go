@@ -52,8 +52,11 @@ func (s *scrubber) tick() {
 				_, err := s.records.storage.VerifyRecords(first, scrubRecords)
 				return err
 			})
-		} else if s.nextHeight = next; next == 0 {
-			s.dueTick += scrubPauseTicks
+		} else {
+			s.nextHeight = next
+			if next == 0 {
+				s.dueTick += scrubPauseTicks
+			}
 		}
 	})
 }

@@ -37,7 +37,8 @@ func TestRefusalsKeepTheirKind(t *testing.T) {
 			t.Errorf("error is %v, expected %v", err, expected)
 		}
 	}
-	if c.orderBlocks(1); c.exposedHeight != 1 {
+	c.orderBlocks(1)
+	if c.exposedHeight != 1 {
 		t.Errorf("height is %d, expected 1", c.exposedHeight)
 	}
 }
@@ -249,7 +250,8 @@ func TestRestoredGroupContinuesTheChain(t *testing.T) {
 	}
 	c.startMachines(c.listMachines()...)
 	c.orderBlocks(2)
-	if c.requireStoredChain(c.orderers[3]); c.exposedHeight != 7 {
+	c.requireStoredChain(c.orderers[3])
+	if c.exposedHeight != 7 {
 		t.Errorf("height is %d, expected 7", c.exposedHeight)
 	}
 }
@@ -278,7 +280,8 @@ func TestNodeThatNoOrdererHearsIsUnhealthy(t *testing.T) {
 	for _, host := range c.orderers {
 		c.network.Block(node.name, host.name)
 	}
-	if c.RunFor(1100 * time.Millisecond); node.client.Health().Healthy {
+	c.RunFor(1100 * time.Millisecond)
+	if node.client.Health().Healthy {
 		t.Error("the node is healthy although no orderer hears it")
 	}
 	c.network.Unblock(node.name, c.orderers[3].name)
@@ -301,7 +304,8 @@ func TestResumedOrdererGetsEachEntryAboutOnce(t *testing.T) {
 		return true
 	}
 	paused.process.Resume()
-	if c.waitForConvergence(); entryCount > 3*11 {
+	c.waitForConvergence()
+	if entryCount > 3*11 {
 		t.Errorf("the leader sent %d entries, expected at most 3 copies of 11", entryCount)
 	}
 }

@@ -56,7 +56,8 @@ func (s *snapshotReceiver) handleOffer(leader *peer, offer *raftpb.Message) {
 				return
 			}
 			s.runWhenApplied(download, s.commitCoveredEntries(offer, result.Message), func() {
-				if s.download = nil; leader.incarnation == incarnation {
+				s.download = nil
+				if leader.incarnation == incarnation {
 					offer.Snapshot = s.raft.log.buildSnapshot(result.Message.GetPosition())
 					s.onReceived(offer, result.Message, state)
 				}

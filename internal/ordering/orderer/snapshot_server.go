@@ -71,7 +71,8 @@ func (s *snapshotServer) sendChunk(recipient string, request *wire.ChainSnapshot
 		s.network.Send(recipient, chunk)
 		return
 	}
-	if chunk.ProbeNumber = request.GetProbeNumber(); chunk.GetProbeNumber() == 0 {
+	chunk.ProbeNumber = request.GetProbeNumber()
+	if chunk.GetProbeNumber() == 0 {
 		rest := data[min(request.GetOffset(), uint64(len(data))):]
 		size := min(len(rest), s.tuning.SnapshotChunkBytes)
 		chunk.Data, chunk.IsLast = rest[:size], size == len(rest)

@@ -69,7 +69,8 @@ func (s *streamServer) sendHeartbeats(heartbeat *wire.OrdererHeartbeat) {
 func (s *streamServer) handleRequest(node string, request *wire.StreamRequest) {
 	index := slices.IndexFunc(s.subscriptions, func(existing *subscription) bool { return existing.node == node })
 	if index < 0 {
-		if index = len(s.subscriptions); index >= chain.MaxNodes {
+		index = len(s.subscriptions)
+		if index >= chain.MaxNodes {
 			return
 		}
 		s.subscriptions = append(s.subscriptions, &subscription{})
@@ -124,7 +125,8 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 	}
 	lastIndex, commit := min(applied.GetIndex(), subscriber.maxIndex), applied
 	if subscriber.sentIndex < lastIndex && lastIndex < applied.GetIndex() {
-		if commit = s.findRemovalCommit(lastIndex); commit == nil {
+		commit = s.findRemovalCommit(lastIndex)
+		if commit == nil {
 			return
 		}
 	}

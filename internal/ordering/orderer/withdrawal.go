@@ -51,7 +51,8 @@ func (w *withdrawal) observeHeartbeat(sender *peer) {
 }
 
 func (w *withdrawal) tick() {
-	if w.remainingTime = max(0, w.remainingTime-tickInterval); w.raft.getLeader() != nil {
+	w.remainingTime = max(0, w.remainingTime-tickInterval)
+	if w.raft.getLeader() != nil {
 		w.remainingTime = 0
 	}
 }
@@ -71,7 +72,8 @@ func (w *withdrawal) isNeeded(commitIndex uint64) bool {
 		if other.silence.IsSilent() || other.digest == nil || observation.hasBeenCandidate && !peers.canLead(other) {
 			continue
 		}
-		if voterCount++; !observation.position.IsBefore(committed) {
+		voterCount++
+		if !observation.position.IsBefore(committed) {
 			caughtUpCount++
 		}
 	}

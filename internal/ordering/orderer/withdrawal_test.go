@@ -91,7 +91,8 @@ func TestWithdrawalKeepsAFinalBlockThatOnlyTheStalledLeaderHas(t *testing.T) {
 		c.network.Filter = nil
 		c.startMachines(c.nodes...)
 		c.waitForConvergence()
-		if c.orderBlocks(1); c.exposedHeight <= finalHeight {
+		c.orderBlocks(1)
+		if c.exposedHeight <= finalHeight {
 			t.Errorf("the height is %d, expected more than %d", c.exposedHeight, finalHeight)
 		}
 		c.requireStoredChain(followers[0])

@@ -111,7 +111,8 @@ func (r *Recovery) RestartSearch() {
 // Tick accounts for one tick of the orderer's timer. interval must divide requestInterval.
 func (r *Recovery) Tick(interval time.Duration) {
 	own := r.options.Raft.Describe()
-	if r.leaderlessTime += interval; own.GetHasLeader() {
+	r.leaderlessTime += interval
+	if own.GetHasLeader() {
 		r.leaderlessTime = 0
 	}
 	isNeeded := !r.isRecovered || r.leaderlessTime >= repeatDelay && own.GetPosition().IsBefore(r.found) && r.exposed.IsBefore(r.found)

@@ -178,7 +178,8 @@ func (s *chainScan) getRecord(key []byte) (record *wire.ChainRecord, entry block
 }
 
 func (s *chainScan) decodeRecord(value []byte) (record *wire.ChainRecord, entry block.Entry) {
-	if record = (&wire.ChainRecord{}); s.decodeMessage(value, record) {
+	record = (&wire.ChainRecord{})
+	if s.decodeMessage(value, record) {
 		entry, s.err = block.DecodeEntry(record.GetEntry())
 	}
 	return record, entry

@@ -204,7 +204,8 @@ func (w *writer) deleteRange(start, end []byte) {
 func (d *database) writeBatch(isSynced bool, fill func(*writer)) error {
 	return d.runIfOpen(func() error {
 		w := &writer{batch: d.pebble.NewBatch()}
-		if fill(w); w.err == nil {
+		fill(w)
+		if w.err == nil {
 			w.err = w.batch.Commit(&pebble.WriteOptions{Sync: isSynced})
 		}
 		return errors.Join(w.err, w.batch.Close())
@@ -234,12 +235,14 @@ func (r *reader) scanRange(start, end []byte, visit func(value []byte) bool) {
 		return
 	}
 	var iterator *pebble.Iterator
-	if iterator, r.err = r.snapshot.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end}); r.err != nil {
+	iterator, r.err = r.snapshot.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if r.err != nil {
 		return
 	}
 	for isValid := iterator.First(); isValid && r.err == nil; isValid = iterator.Next() {
 		var value []byte
-		if value, r.err = verifyChecksum(iterator.Key(), iterator.Value()); r.err != nil || !visit(value) {
+		value, r.err = verifyChecksum(iterator.Key(), iterator.Value())
+		if r.err != nil || !visit(value) {
 			break
 		}
 	}

@@ -295,7 +295,8 @@ func (c *connection) flush() {
 		if c.state != stateOpen || c.protocol == nil || c.getRoom() <= 0 {
 			break
 		}
-		if c.protocol.resumeOutput(); c.output.getSize() == 0 {
+		c.protocol.resumeOutput()
+		if c.output.getSize() == 0 {
 			break
 		}
 	}

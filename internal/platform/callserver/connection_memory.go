@@ -33,7 +33,8 @@ func (c *connection) limitMemory() {
 	if c.protocol != nil {
 		byteCount += c.protocol.getHeaderMemory()
 	}
-	if byteCount += c.socket.unsent.getCapacity(); c.isCongested() {
+	byteCount += c.socket.unsent.getCapacity()
+	if c.isCongested() {
 		byteCount += unreadKernelBytes
 	}
 	if byteCount <= minHeldBytes {

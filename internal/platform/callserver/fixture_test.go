@@ -193,7 +193,8 @@ func (r *testReceiver) requireOpen() {
 
 func (r *testReceiver) ReserveBody(int) {
 	r.requireOpen()
-	if r.partCount++; r.path == "/handover" && r.partCount == 2 {
+	r.partCount++
+	if r.path == "/handover" && r.partCount == 2 {
 		r.call.ServeHTTP(r.owner.handler)
 	}
 }
@@ -221,7 +222,8 @@ func (r *testReceiver) ReceiveBody(body []byte) {
 
 func (r *testReceiver) CancelCall(cause error) {
 	r.requireOpen()
-	if r.cancellations <- cause; !r.hasBody {
+	r.cancellations <- cause
+	if !r.hasBody {
 		r.answer()
 	}
 }

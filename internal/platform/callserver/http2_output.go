@@ -23,7 +23,8 @@ func (p *http2Protocol) sendOutput(call *Call) {
 	o := &call.output
 	if call.phase == phaseHeader {
 		isEmpty := o.isLast && len(o.data) == 0 && len(o.trailer) == 0
-		if p.writeResponseHeader(call, isEmpty); isEmpty {
+		p.writeResponseHeader(call, isEmpty)
+		if isEmpty {
 			p.endResponse(call)
 			return
 		}

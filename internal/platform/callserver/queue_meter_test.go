@@ -28,7 +28,8 @@ func TestQueueDelayCountsFromTheLastEmptySocket(t *testing.T) {
 		now = now.Add(meter.passDuration + pass.idleTime)
 		meter.startPass(now, pass.eventCount)
 		meter.observeRead(now, &backlogStart, pass.hasFilledBuffer)
-		if meter.passDuration = 10 * ms; meter.delay != pass.expected {
+		meter.passDuration = 10 * ms
+		if meter.delay != pass.expected {
 			t.Errorf("%s: the delay is %s, expected %s", pass.name, meter.delay, pass.expected)
 		}
 	}

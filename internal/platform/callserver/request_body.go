@@ -69,7 +69,8 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 func (b *requestBody) Close() error {
 	b.exchange.mutex.Lock()
 	defer b.exchange.mutex.Unlock()
-	if b.close(); b.consumedBytes > 0 {
+	b.close()
+	if b.consumedBytes > 0 {
 		b.exchange.postSync()
 	}
 	return nil

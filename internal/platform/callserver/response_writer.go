@@ -113,7 +113,8 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		for w.borrowing != borrowNone && !w.isDetached {
 			e.changed.Wait()
 		}
-		if w.borrowed = nil; w.borrowing != borrowNone {
+		w.borrowed = nil
+		if w.borrowing != borrowNone {
 			return 0, w.checkWritable()
 		}
 	}

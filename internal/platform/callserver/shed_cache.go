@@ -59,7 +59,8 @@ func (c *shedCache) findRefusal(call *Call) *Refusal {
 
 // startBlock precedes the decoding of every header block, with its first fragment.
 func (c *shedCache) startBlock(fragment []byte, isComplete bool) {
-	if c.block = nil; len(c.patterns) > 0 && isComplete && keepsHeaderTable(fragment) {
+	c.block = nil
+	if len(c.patterns) > 0 && isComplete && keepsHeaderTable(fragment) {
 		c.block = fragment
 	} else {
 		clear(c.blocks)

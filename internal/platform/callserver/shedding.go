@@ -145,7 +145,8 @@ func (c *connection) sendRefusals() {
 		p.openShedCount--
 	}
 	p.shedStreams, l.shedStreamCount = p.shedStreams[sentCount:], l.shedStreamCount-sentCount
-	if p.isShedding = len(p.shedStreams) > 0; !p.isShedding {
+	p.isShedding = len(p.shedStreams) > 0
+	if !p.isShedding {
 		p.shedStreams = nil
 		p.checkIdle()
 		return

@@ -175,7 +175,8 @@ func TestResetStreamsLeaveTheQueueOfAPeerThatTakesNoRefusals(t *testing.T) {
 	const openCount, resetCount = initialWindowBytes/len("shed") + 1, 100_000
 	c.writeTogether(func() {
 		for index := range uint32(openCount + resetCount) {
-			if _ = c.writeHeaders(2*index+1, "/shed", true, "authorization", "heavy"); index >= uint32(openCount) {
+			_ = c.writeHeaders(2*index+1, "/shed", true, "authorization", "heavy")
+			if index >= uint32(openCount) {
 				_ = c.framer.WriteRSTStream(2*index+1, http2.ErrCodeCancel)
 			}
 		}

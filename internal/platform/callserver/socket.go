@@ -61,7 +61,8 @@ func (b *pooledBuffer) discard(byteCount int) {
 	if byteCount < b.getSize() {
 		b.buffer.Next(byteCount)
 	} else if b.buffer != nil {
-		if b.buffer.Reset(); b.buffer.Cap() <= maxPooledBufferBytes {
+		b.buffer.Reset()
+		if b.buffer.Cap() <= maxPooledBufferBytes {
 			bufferPool.Put(b.buffer)
 		}
 		b.buffer = nil

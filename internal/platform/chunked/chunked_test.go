@@ -39,18 +39,21 @@ func TestOnlyAnOvertakingProbeRepeatsARequest(t *testing.T) {
 	download := StartDownload(DownloadOptions[int]{
 		Loop: scheduler.NewProcess().NewLoop(""), RetryInterval: time.Second, Timeout: time.Hour, Timer: new(detector.ProgressTimer),
 		RequestChunk: func(downloadID uint64, _ int, probeNumber uint64) {
-			if id = downloadID; probeNumber == 0 {
+			id = downloadID
+			if probeNumber == 0 {
 				requestCount++
 			} else {
 				lastProbe = probeNumber
 			}
 		},
 	})
-	if scheduler.RunFor(time.Minute); requestCount != 1 {
+	scheduler.RunFor(time.Minute)
+	if requestCount != 1 {
 		t.Errorf("requestCount is %d before any reply, expected 1", requestCount)
 	}
 	download.HandleProbeReply(id, lastProbe)
-	if download.HandleProbeReply(id, lastProbe); requestCount != 2 {
+	download.HandleProbeReply(id, lastProbe)
+	if requestCount != 2 {
 		t.Errorf("requestCount is %d after two replies for one request, expected 2", requestCount)
 	}
 }
@@ -77,7 +80,8 @@ func TestTransferCompletesWhenEachStepOutlastsBothTimeouts(t *testing.T) {
 			}
 		})
 	}
-	if download = StartDownload(options); !scheduler.RunUntil(5*time.Minute, func() bool { return isComplete }) {
+	download = StartDownload(options)
+	if !scheduler.RunUntil(5*time.Minute, func() bool { return isComplete }) {
 		t.Error("the transfer is incomplete after 5 minutes")
 	}
 }

@@ -62,7 +62,8 @@ func (d *Download[Cursor]) AcceptChunk(id uint64, cursor Cursor) bool {
 
 // RequestNext requests the chunk at cursor, unless the download was cancelled.
 func (d *Download[Cursor]) RequestNext(cursor Cursor) {
-	if d.cursor = cursor; !d.isCancelled {
+	d.cursor = cursor
+	if !d.isCancelled {
 		d.scheduleProbe(d.options.RetryInterval)
 		d.sendRequest()
 	}

@@ -180,7 +180,8 @@ func (w *Window) finishChunk(loop eventloop.Loop, finished *chunk, elapsed time.
 		source.adjust(isLate)
 		w.total.adjust(isLate)
 	}
-	if w.total.activeCount--; isLate && finished.isFirst {
+	w.total.activeCount--
+	if isLate && finished.isFirst {
 		loop.AfterFunc(min(pauseRatio*(elapsed-source.minTime), maxPause), func() { w.endPause(source) })
 	} else {
 		source.activeCount--

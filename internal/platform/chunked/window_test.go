@@ -80,7 +80,8 @@ func TestAdmittedDownloadsAreNeverIdleForLong(t *testing.T) {
 			return false
 		})
 	}
-	if scheduler.RunFor(downloadCount * chunkCount * chunkTime * 11 / 10); finishedCount != downloadCount || maxIdleTime > time.Second {
+	scheduler.RunFor(downloadCount * chunkCount * chunkTime * 11 / 10)
+	if finishedCount != downloadCount || maxIdleTime > time.Second {
 		t.Errorf("%d of %d downloads have finished, and one was idle for %v", finishedCount, downloadCount, maxIdleTime)
 	}
 }

@@ -90,7 +90,8 @@ func decodeShortUvarint(word uint64) (value uint64, size int) {
 		return word & 0x7f, 1
 	}
 	size = bits.TrailingZeros64(^word&0x80808080)/8 + 1
-	if word &= 1<<(8*size) - 1; size > 4 || word>>(8*size-8) == 0 {
+	word &= 1<<(8*size) - 1
+	if size > 4 || word>>(8*size-8) == 0 {
 		return 0, 0
 	}
 	return word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21), size

@@ -35,8 +35,11 @@ func (q *queueModel) offerLoad(duration time.Duration, offeredCount, lostCount, 
 		for index := range offeredCount + lostCount {
 			if q.meter.IsFull(q.now) {
 				result.refusedCount++
-			} else if q.meter.StartRequest(q.now, 1); index >= lostCount {
-				q.queue = append(q.queue, q.now)
+			} else {
+				q.meter.StartRequest(q.now, 1)
+				if index >= lostCount {
+					q.queue = append(q.queue, q.now)
+				}
 			}
 		}
 		for range min(servedCount, len(q.queue)) {
@@ -68,7 +71,8 @@ func TestFailedPeerAndStallAreNoCongestion(t *testing.T) {
 	q := newQueueModel()
 	refusedCount := q.offerLoad(10*time.Second, 2, 2, testCapacity).refusedCount
 	refusedCount += q.offerLoad(time.Second, 5, 0, 0).refusedCount
-	if refusedCount += q.offerLoad(2*time.Second, 5, 0, testCapacity).refusedCount; refusedCount > 0 {
+	refusedCount += q.offerLoad(2*time.Second, 5, 0, testCapacity).refusedCount
+	if refusedCount > 0 {
 		t.Errorf("%d requests were refused, expected none", refusedCount)
 	}
 }

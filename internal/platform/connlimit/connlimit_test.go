@@ -18,7 +18,8 @@ type pipeListener struct {
 }
 
 func (l *pipeListener) Accept() (socket net.Conn, _ error) {
-	if socket, l.next = l.next, nil; socket == nil {
+	socket, l.next = l.next, nil
+	if socket == nil {
 		return nil, net.ErrClosed
 	}
 	return socket, nil
@@ -44,7 +45,8 @@ func TestLimitClosesTheOldestUnauthenticatedConnection(t *testing.T) {
 			sockets[index], _ = net.Pipe()
 			inner.next = sockets[index]
 			if accepted, err := listener.Accept(); err == nil && kind != 'i' {
-				if MarkAuthenticated(accepted); kind == 'c' {
+				MarkAuthenticated(accepted)
+				if kind == 'c' {
 					accepted.Close()
 				}
 			}
@@ -101,7 +103,8 @@ func TestFloodClosesOnlyTheConnectionsOfItsOwnSource(t *testing.T) {
 		}
 		var caller net.Conn
 		for index := range 100 {
-			if acceptFrom(fmt.Sprintf(floodFormat, index)); index == 10 {
+			acceptFrom(fmt.Sprintf(floodFormat, index))
+			if index == 10 {
 				caller = acceptFrom("192.0.2.2:1")
 			}
 		}

@@ -23,7 +23,8 @@ func (l *listener) Accept() (net.Conn, error) {
 			_ = socket.Close()
 			isOpen = false
 		})
-		if l.limiter.CloseExcess(); isOpen {
+		l.limiter.CloseExcess()
+		if isOpen {
 			return &connection{Conn: socket, slot: slot}, nil
 		}
 	}

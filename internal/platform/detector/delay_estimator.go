@@ -28,7 +28,8 @@ func (e *DelayEstimator) Observe(sample time.Duration) {
 // Tick accounts for one tick of the owner's timer. It discards the samples once the next is RecoveryTime overdue, since
 // rare work would take minutes to replace them.
 func (e *DelayEstimator) Tick(interval time.Duration) {
-	if e.idleTime += interval; e.idleTime > e.mean+RecoveryTime {
+	e.idleTime += interval
+	if e.idleTime > e.mean+RecoveryTime {
 		*e = DelayEstimator{}
 	}
 }

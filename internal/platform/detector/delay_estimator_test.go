@@ -33,7 +33,8 @@ func TestDelayEstimatorDiscardsOldSamples(t *testing.T) {
 	var estimator DelayEstimator
 	estimator.Observe(time.Second)
 	for _, expected := range []time.Duration{time.Second, 0} {
-		if estimator.Tick(RecoveryTime); estimator.GetMean() != expected {
+		estimator.Tick(RecoveryTime)
+		if estimator.GetMean() != expected {
 			t.Errorf("the mean is %v, expected %v", estimator.GetMean(), expected)
 		}
 	}

@@ -36,7 +36,8 @@ func TestTimeoutFollowsGapsButNotOutages(t *testing.T) {
 		{gap: tick, count: 3000, timeout: 100 * time.Millisecond},
 	} {
 		for range step.count {
-			if advance(silence, step.gap); silence.IsSilent() != step.isSilent {
+			advance(silence, step.gap)
+			if silence.IsSilent() != step.isSilent {
 				t.Fatalf("after a gap of %v, IsSilent is %t", step.gap, !step.isSilent)
 			}
 			silence.Observe()
@@ -45,7 +46,8 @@ func TestTimeoutFollowsGapsButNotOutages(t *testing.T) {
 			t.Errorf("after a gap of %v, the timeout is %v, expected %v", step.gap, timeout, step.timeout)
 		}
 	}
-	if silence.Expire(); !silence.IsSilent() {
+	silence.Expire()
+	if !silence.IsSilent() {
 		t.Error("an expired peer is not silent")
 	}
 }
@@ -105,7 +107,8 @@ func TestTimeoutsWidenOnlyWhileMostPeersHaveRepeatedOutages(t *testing.T) {
 		for range step.roundCount {
 			for index, peer := range peers {
 				for range step.roundTime / tick {
-					if peer.Tick(tick); index >= step.stalledCount {
+					peer.Tick(tick)
+					if index >= step.stalledCount {
 						peer.Observe()
 					}
 				}
@@ -124,7 +127,8 @@ func TestSecondFalseTimeoutDoublesTheMargin(t *testing.T) {
 	s.Observe()
 	for _, step := range []struct{ gap, expected time.Duration }{{150 * time.Millisecond, 300 * time.Millisecond}, {400 * time.Millisecond, 1600 * time.Millisecond}} {
 		s.Tick(step.gap)
-		if s.Observe(); s.GetTimeout() != step.expected {
+		s.Observe()
+		if s.GetTimeout() != step.expected {
 			t.Errorf("after a gap of %v the timeout is %v, expected %v", step.gap, s.GetTimeout(), step.expected)
 		}
 	}

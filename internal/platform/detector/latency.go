@@ -22,7 +22,8 @@ type Latency struct {
 
 // Tick accounts for one tick of the owner's timer.
 func (l *Latency) Tick(interval time.Duration) {
-	if l.elapsed += interval; l.elapsed >= latencyWindow && l.hasCurrent {
+	l.elapsed += interval
+	if l.elapsed >= latencyWindow && l.hasCurrent {
 		*l = Latency{previous: l.current}
 	}
 }

@@ -30,7 +30,8 @@ func (t *ProgressTimer) GetTimeout(base time.Duration) time.Duration {
 
 // Tick accounts for one tick of the owner's timer. If the timeout has passed, it calls Expire and returns true.
 func (t *ProgressTimer) Tick(interval, base time.Duration) (hasExpired bool) {
-	if t.elapsed += interval; t.elapsed < t.GetTimeout(base) {
+	t.elapsed += interval
+	if t.elapsed < t.GetTimeout(base) {
 		return false
 	}
 	t.Expire()
@@ -51,7 +52,8 @@ func (t *ProgressTimer) Reset() { t.elapsed, t.doublingCount = 0, 0 }
 
 // ObserveWait records a wait that ended before the timeout. Timely waits of RecoveryTime in a row call Reset.
 func (t *ProgressTimer) ObserveWait(waitTime time.Duration, isTimely bool) {
-	if t.timelyTime += waitTime; !isTimely {
+	t.timelyTime += waitTime
+	if !isTimely {
 		t.timelyTime = 0
 	} else if t.timelyTime >= RecoveryTime {
 		t.Reset()

@@ -96,7 +96,8 @@ func WidenTimeouts[Peer any](peers []Peer, getSilence func(Peer) *Silence) (wide
 
 // ComputeLowerMedian sorts values. It returns 0 if there are none.
 func ComputeLowerMedian(values []time.Duration) time.Duration {
-	if slices.Sort(values); len(values) == 0 {
+	slices.Sort(values)
+	if len(values) == 0 {
 		return 0
 	}
 	return values[(len(values)-1)/2]

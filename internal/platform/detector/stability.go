@@ -23,8 +23,11 @@ func (s *Stability) Tick(interval time.Duration, isHealthy bool) {
 			s.doublingCount = min(s.doublingCount+1, maxStableTimeDoubling)
 		}
 		s.healthyTime = 0
-	} else if s.healthyTime += interval; s.healthyTime >= minStableTime<<s.doublingCount+faultMemory {
-		s.doublingCount = 0
+	} else {
+		s.healthyTime += interval
+		if s.healthyTime >= minStableTime<<s.doublingCount+faultMemory {
+			s.doublingCount = 0
+		}
 	}
 }
 

@@ -93,7 +93,8 @@ type steppedFile struct{ vfs.File }
 func (f steppedFile) Write(data []byte) (total int, _ error) {
 	for step := range slices.Chunk(data, BufferBytes) {
 		count, err := f.File.Write(step)
-		if total += count; err != nil {
+		total += count
+		if err != nil {
 			return total, err
 		}
 	}

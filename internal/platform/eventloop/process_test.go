@@ -51,7 +51,8 @@ func TestNextTaskReleasesLoopBehindBlockedOne(t *testing.T) {
 		go blocked.group.runWaitingLoops()
 		synctest.Wait()
 		other.PostShort(func() { taskCount++ })
-		if synctest.Wait(); taskCount != 2 {
+		synctest.Wait()
+		if taskCount != 2 {
 			t.Errorf("%d tasks ran, expected 2", taskCount)
 		}
 	})
@@ -66,7 +67,8 @@ func TestRepeatRunsAtMultiplesOfItsInterval(t *testing.T) {
 		Repeat(loop, 10*time.Millisecond, func() bool {
 			offsets = append(offsets, time.Since(start)/time.Millisecond)
 			// The second run ends less than half an interval before the next multiple.
-			if time.Sleep(time.Duration(3*len(offsets)) * time.Millisecond); len(offsets) == 3 {
+			time.Sleep(time.Duration(3*len(offsets)) * time.Millisecond)
+			if len(offsets) == 3 {
 				close(done)
 			}
 			return len(offsets) < 3
@@ -84,7 +86,8 @@ func TestShortTaskDoesNotWaitForLoopOfAnotherName(t *testing.T) {
 		blocked, hasRun := process.NewLoop("blocked").(*goroutineLoop), false
 		blocked.group.waitingLoops = []*goroutineLoop{blocked}
 		process.NewLoop("other").PostShort(func() { hasRun = true })
-		if synctest.Wait(); !hasRun {
+		synctest.Wait()
+		if !hasRun {
 			t.Error("the task did not run, expected it to get a worker of its own group")
 		}
 	})

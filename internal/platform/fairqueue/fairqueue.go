@@ -41,7 +41,8 @@ func (q *Queue[T]) findFlow(caller string) *flow[T] {
 func (q *Queue[T]) ensureFlow(caller string) *flow[T] {
 	current := q.findFlow(caller)
 	if current == nil {
-		if current, q.spare = q.spare, nil; current == nil {
+		current, q.spare = q.spare, nil
+		if current == nil {
 			current = new(flow[T])
 		}
 		*current = flow[T]{caller: caller, entries: current.entries[:0]}

@@ -20,7 +20,8 @@ func TestBlockedOutputLosesAndCountsTheOldestLines(t *testing.T) {
 		var keptLines strings.Builder
 		for index := range maxQueuedBytes/lineBytes + lostCount {
 			line := fmt.Sprintf("%*d\n", lineBytes-1, index)
-			if fmt.Fprint(writer, line); index >= lostCount {
+			fmt.Fprint(writer, line)
+			if index >= lostCount {
 				keptLines.WriteString(line)
 			}
 		}
@@ -51,7 +52,8 @@ func TestFailedWritesAreCounted(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if writer.Flush(t.Context()); writer.CountLostLines() != 3 {
+	writer.Flush(t.Context())
+	if writer.CountLostLines() != 3 {
 		t.Errorf("%d lines are counted as lost, expected 3", writer.CountLostLines())
 	}
 }

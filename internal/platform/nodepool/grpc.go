@@ -87,7 +87,8 @@ func (p *Pool) setGRPCPort(node *Node, port uint32) {
 	if node.smallSubmissions.Swap(nil) != nil {
 		node.closeGRPCPort()
 	}
-	if node.grpcPort = port; port != 0 {
+	node.grpcPort = port
+	if port != 0 {
 		endpoint, _ := syntax.ParseURL(node.Endpoint) // It is a result of normalizeEndpoint.
 		endpoint.Host = net.JoinHostPort(endpoint.Hostname(), fmt.Sprint(port))
 		var ctx context.Context

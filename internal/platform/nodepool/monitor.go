@@ -126,8 +126,11 @@ func (p *Pool) checkSilence(node *Node) {
 		// The memory of a slow answer decays only with ticks.
 		node.probeWait.Tick(tickInterval)
 		node.probeWait.Observe()
-	} else if node.silentTicks++; node.probing {
-		node.probeWait.Tick(tickInterval)
+	} else {
+		node.silentTicks++
+		if node.probing {
+			node.probeWait.Tick(tickInterval)
+		}
 	}
 	if !node.isAvailable() {
 		return
@@ -209,7 +212,8 @@ func (p *Pool) finishProbe(node *Node, routing *pollardv1.GetRoutingResponse, ro
 	if slices.Contains(routing.Endpoints, node.Endpoint) {
 		p.setGRPCPort(node, routing.GrpcPort)
 	}
-	if node.roundTripCount++; node.roundTripCount == 1 || roundTrip < node.roundTrip {
+	node.roundTripCount++
+	if node.roundTripCount == 1 || roundTrip < node.roundTrip {
 		node.roundTrip = roundTrip
 	}
 	node.probeWait.MinTimeout, node.probeWait.MaxTimeout = minProbeWait+node.roundTrip, maxProbeWait+2*node.roundTrip

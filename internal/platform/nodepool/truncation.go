@@ -52,12 +52,14 @@ func (g *truncationGuard) Do(request *http.Request) (*http.Response, error) {
 	}
 	// Connect applies the size limit.
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes+1))
-	if _ = response.Body.Close(); err != nil {
+	_ = response.Body.Close()
+	if err != nil {
 		return nil, err
 	}
 	if contentType == "application/proto" {
 		// A prefix that ends between two fields is a valid message.
-		if g.needsFraming.Store(true); !hasEveryReceipt(request.URL.Path, getRequestBody, body) {
+		g.needsFraming.Store(true)
+		if !hasEveryReceipt(request.URL.Path, getRequestBody, body) {
 			return nil, errUnknownLength
 		}
 	} else if len(body) <= maxResponseBytes && !json.Valid(body) {
@@ -90,7 +92,8 @@ func countElements(message []byte) (count int) {
 		if length < 0 {
 			return -1
 		}
-		if message = message[length:]; number == 1 {
+		message = message[length:]
+		if number == 1 {
 			count++
 		}
 	}

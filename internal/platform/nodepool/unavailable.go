@@ -62,7 +62,8 @@ func (p *Pool) CallRunningNode(ctx context.Context, timeout time.Duration, reque
 			} else if time.Now().Before(deadline) {
 				attemptContext, cancel := context.WithTimeout(ctx, timeout)
 				callErr = request(attemptContext, result.node.Calls)
-				if cancel(); callErr == nil || IsPermanent(callErr) {
+				cancel()
+				if callErr == nil || IsPermanent(callErr) {
 					return callErr
 				}
 			}

@@ -198,7 +198,8 @@ func (b *bucketStore) downloadObject(ctx context.Context, name string, options m
 		const maxPreallocatedBytes = 64 << 20
 		data := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), maxPreallocatedBytes)+bytes.MinRead))
 		_, err = data.ReadFrom(body)
-		if _ = body.Close(); err == nil || ctx.Err() != nil || attempt == maxAttempts {
+		_ = body.Close()
+		if err == nil || ctx.Err() != nil || attempt == maxAttempts {
 			return data.Bytes(), err
 		}
 	}

@@ -54,7 +54,8 @@ func TestCommandOutlastsThrottlingAndBrokenConnections(t *testing.T) {
 			}
 		})
 	}
-	if group.Wait(); warningCount == 0 {
+	group.Wait()
+	if warningCount == 0 {
 		t.Error("the retries gave no warning")
 	}
 }

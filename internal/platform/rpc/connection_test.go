@@ -20,7 +20,8 @@ type recordingSocket struct {
 }
 
 func (s *recordingSocket) Write(data []byte) (int, error) {
-	if s.writeCount++; s.writeError != nil {
+	s.writeCount++
+	if s.writeError != nil {
 		return 0, s.writeError
 	}
 	return s.written.Write(data)

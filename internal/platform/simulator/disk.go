@@ -41,7 +41,8 @@ func (s *Scheduler) NewDisk() *Disk { return &Disk{scheduler: s, memory: vfs.New
 // Mount returns the file system for process. Its writes fail once process has stopped.
 func (d *Disk) Mount(process *Process) vfs.FS {
 	injectError := func(operation errorfs.Op) error {
-		if process.checkDiskAccess(operation.Path); operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		process.checkDiskAccess(operation.Path)
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			if operation.Kind == errorfs.OpFileReadAt {
 				return d.ReadError
 			}

@@ -40,7 +40,8 @@ func TestWorkDelaysTheNextTask(t *testing.T) {
 	var startTime time.Duration
 	loop.Post(func() { loop.RecordWork(10_000) })
 	loop.Post(func() { startTime = scheduler.Now() })
-	if scheduler.RunFor(time.Second); startTime < 10_000*workUnitTime {
+	scheduler.RunFor(time.Second)
+	if startTime < 10_000*workUnitTime {
 		t.Errorf("the second task started at %v, expected it to wait for the first one's work", startTime)
 	}
 }

@@ -145,7 +145,8 @@ func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 	latency := network.SendDelays[e.peer.Name] + scheduler.DrawDuration(network.MinLatency, network.MaxLatency)
 	if network.GetLinkDelay != nil {
 		linkDelay := network.GetLinkDelay(e.peer.Name, to)
-		if latency += linkDelay; network.lastArrivals[route] == 0 && network.lastArrivals[connection{link: route.link}] == 0 {
+		latency += linkDelay
+		if network.lastArrivals[route] == 0 && network.lastArrivals[connection{link: route.link}] == 0 {
 			latency += 4 * linkDelay
 		}
 	}

@@ -74,7 +74,8 @@ func (p *Process) Pause() { p.isPaused = true }
 
 // Suspend is Pause for a suspended machine, whose monotonic clock and timers stop too.
 func (p *Process) Suspend() {
-	if p.isPaused = true; p.suspendedAt == nil {
+	p.isPaused = true
+	if p.suspendedAt == nil {
 		p.suspendedAt = new(p.getElapsed())
 	}
 }
@@ -141,14 +142,16 @@ func (l *loop) WallTime() time.Time {
 func (l *loop) PostShort(task func()) { l.Post(task) }
 
 func (l *loop) Post(task func()) {
-	if l.tasks = append(l.tasks, task); !l.isScheduled {
+	l.tasks = append(l.tasks, task)
+	if !l.isScheduled {
 		l.isScheduled = true
 		l.process.AfterFunc(l.process.scheduler.DrawDuration(time.Microsecond, maxWakeupDelay), l.runTasks)
 	}
 }
 
 func (l *loop) RecordWork(count int) {
-	if l.work += count; l.work > eventloop.MaxTaskWork {
+	l.work += count
+	if l.work > eventloop.MaxTaskWork {
 		panic(fmt.Sprintf("a task has recorded %d units of work, above the limit of %d", l.work, eventloop.MaxTaskWork))
 	}
 }
@@ -162,11 +165,13 @@ func (l *loop) runTasks() {
 		l.process.isInTask = true
 		task()
 		l.process.isInTask = false
-		if busyTime = time.Duration(l.work) * workUnitTime; l.process.MaxTaskTime > 0 {
+		busyTime = time.Duration(l.work) * workUnitTime
+		if l.process.MaxTaskTime > 0 {
 			busyTime += l.process.scheduler.DrawDuration(0, l.process.MaxTaskTime)
 		}
 	}
-	if l.work, l.isScheduled = 0, len(l.tasks) > 0 || busyTime > 0; l.isScheduled {
+	l.work, l.isScheduled = 0, len(l.tasks) > 0 || busyTime > 0
+	if l.isScheduled {
 		l.process.AfterFunc(busyTime+l.process.scheduler.DrawDuration(time.Microsecond, maxWakeupDelay), l.runTasks)
 	}
 }

@@ -63,11 +63,13 @@ func TestPauseDelaysTasksAndFailDropsThem(t *testing.T) {
 		loop.Post(func() { finished = append(finished, "after failure") })
 	})
 	process.Pause()
-	if scheduler.RunFor(2 * time.Second); len(finished) != 0 {
+	scheduler.RunFor(2 * time.Second)
+	if len(finished) != 0 {
 		t.Fatalf("a paused process ran %v", finished)
 	}
 	process.Resume()
-	if scheduler.RunFor(time.Minute); !slices.Equal(finished, []string{"timer"}) || !errors.Is(process.Err(), failure) {
+	scheduler.RunFor(time.Minute)
+	if !slices.Equal(finished, []string{"timer"}) || !errors.Is(process.Err(), failure) {
 		t.Errorf("ran %v and stopped with %v, expected only the timer and the failure", finished, process.Err())
 	}
 }

@@ -17,7 +17,8 @@ func sendUntil(t *testing.T, from, to *endpoint, isDone func() bool) {
 	t.Helper()
 	from.SetAddress(to.options.Name, to.options.AdvertiseAddress)
 	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(10 * time.Millisecond) {
-		if from.Send(to.options.Name, &wire.ReportRequest{}); time.Now().After(deadline) {
+		from.Send(to.options.Name, &wire.ReportRequest{})
+		if time.Now().After(deadline) {
 			t.Fatalf("the messages of %s to %s had no effect", from.options.Name, to.options.Name)
 		}
 	}

@@ -15,7 +15,8 @@ import (
 func waitForExclusionError(t *testing.T, sender *endpoint, peerName, expected string) {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); sender.GetExclusionError(peerName) == nil; time.Sleep(redialDelay) {
-		if sender.Send(peerName, &wire.ReportRequest{}); time.Now().After(deadline) {
+		sender.Send(peerName, &wire.ReportRequest{})
+		if time.Now().After(deadline) {
 			t.Fatalf("%s has no version error for %s", sender.options.Name, peerName)
 		}
 	}

@@ -233,7 +233,8 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 				return err
 			}
 			if err := t.checkRevocation(recipient); err != nil {
-				if revokedTicks++; revokedTicks == revocationGraceTicks {
+				revokedTicks++
+				if revokedTicks == revocationGraceTicks {
 					return err
 				}
 			}
@@ -242,7 +243,8 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 			}
 			// The peer judges this connection by the certificate of its handshake, which may be revoked or retired next.
 			if own, _ := t.options.GetCredentials(); !own.Leaf.Equal(config.Certificates[0].Leaf) {
-				if renewalTicks--; renewalTicks == 0 {
+				renewalTicks--
+				if renewalTicks == 0 {
 					return errOutdatedCertificate
 				}
 			}
@@ -273,7 +275,8 @@ func (q *outboundQueue) performHandshake(ctx context.Context, connection *tls.Co
 				return
 			case <-time.After(handshakeTimeout):
 			}
-			if q.dropQueue(); !slices.Equal(addresses.listAll(), initialAddresses) {
+			q.dropQueue()
+			if !slices.Equal(addresses.listAll(), initialAddresses) {
 				cancel()
 			}
 		}

@@ -58,7 +58,8 @@ func TestReadTimeoutExcludesTheReadersOwnDelay(t *testing.T) {
 func TestOnlyLastingDelaysWidenTimeoutsFar(t *testing.T) {
 	var delay schedulingDelay
 	delay.observeDelay(time.Millisecond)
-	if delay.observeDelay(time.Minute); delay.widenTimeout(dialTimeout) > 4*time.Second {
+	delay.observeDelay(time.Minute)
+	if delay.widenTimeout(dialTimeout) > 4*time.Second {
 		t.Errorf("after one pause, a dial may take %s, expected at most 4s", delay.widenTimeout(dialTimeout))
 	}
 	for range 4 {

@@ -281,10 +281,12 @@ func TestNothingIsSentToARevokedCertificate(t *testing.T) {
 		authority := newAuthority(t)
 		sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
 		receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
-		if sender.SetAddress("node-2", receiver.options.AdvertiseAddress); isConnected {
+		sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+		if isConnected {
 			sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 1})
 		}
-		if sender.SetRevocations(&wire.RevocationList{Revocations: []*wire.CertificateRevocation{{Name: "node-2", MinNotBefore: time.Now().Unix()}}}); !isConnected {
+		sender.SetRevocations(&wire.RevocationList{Revocations: []*wire.CertificateRevocation{{Name: "node-2", MinNotBefore: time.Now().Unix()}}})
+		if !isConnected {
 			sender.SendBulk("node-2", &wire.ReportRequest{Id: 2})
 		}
 		select {
@@ -305,7 +307,8 @@ func TestBulkConnectionOpensWithTheControlConnection(t *testing.T) {
 	second := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
 	first.SetAddress("node-2", second.options.AdvertiseAddress)
 	for deadline := time.Now().Add(testTimeout); second.listener.acceptedCount.Load() < 2; time.Sleep(redialDelay) {
-		if first.Send("node-2", &wire.Genesis{}); time.Now().After(deadline) {
+		first.Send("node-2", &wire.Genesis{})
+		if time.Now().After(deadline) {
 			t.Fatal("control messages opened only one connection")
 		}
 	}

@@ -48,7 +48,8 @@ func TestHungCallerDelaysNoOtherCallerOrClass(t *testing.T) {
 	for _, caller := range []string{"first", "second", "third"} {
 		submit(ClassHistory, caller)
 	}
-	if submit(ClassPayment, "noisy"); len(loop.started) != 5 {
+	submit(ClassPayment, "noisy")
+	if len(loop.started) != 5 {
 		t.Fatalf("%d jobs have started, expected 4 history reads and a payment's", len(loop.started))
 	}
 	if early, late := pool.GetStallTime(time.Time{}.Add(time.Second)), pool.GetStallTime(time.Time{}.Add(time.Minute)); early != 0 || late != time.Minute {

@@ -229,7 +229,8 @@ func TestEveryBlockIsProvenThroughLeaderChangesOnAFaultyNetwork(t *testing.T) {
 			c.adoptBlocks(c.Random.IntN(len(c.nodes)), shard, c.listUnprovenBlocks(shard), c.listUnprovenBlocks(shard))
 		}
 		c.network.LossProbability, c.network.DuplicateProbability, c.network.DelayProbability = 0, 0, 0
-		if c.RunFor(10 * time.Second); c.pendingCount != 0 || c.countRunningJobs() != 0 {
+		c.RunFor(10 * time.Second)
+		if c.pendingCount != 0 || c.countRunningJobs() != 0 {
 			t.Errorf("seed %d: %d blocks have no proof, and %d jobs remain", seed, c.pendingCount, c.countRunningJobs())
 		}
 	}

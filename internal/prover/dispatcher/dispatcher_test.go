@@ -66,7 +66,8 @@ func TestTurnsFollowTheOpenTime(t *testing.T) {
 			c.enqueueBlockWithAge(c.sealBlock(block.ShardID(shard), 1), age)
 			c.RunFor(20 * time.Millisecond)
 		}
-		if c.requireResults(3 * (proofTime + dispatchTime)); c.results[1].Shard != 2 {
+		c.requireResults(3 * (proofTime + dispatchTime))
+		if c.results[1].Shard != 2 {
 			t.Errorf("%d nodes: the second proof is of shard %d, expected 2", nodeCount, c.results[1].Shard)
 		}
 	}
@@ -164,7 +165,8 @@ func TestResumingProverExecutesTheBlocksItself(t *testing.T) {
 	c.RunFor(proofTime / 2)
 	c.provers[c.lastJobProver].process.Kill()
 	c.dispatchers[0].blocks[0].encoded.Witness = nil
-	if c.requireResults(2 * time.Second); c.results[0].Refusal == nil {
+	c.requireResults(2 * time.Second)
+	if c.results[0].Refusal == nil {
 		t.Error("a prover signed blocks that only the failed prover had executed")
 	}
 }
@@ -307,7 +309,8 @@ func TestBacklogClearsAfterAllProversPause(t *testing.T) {
 	for _, config := range c.config.Provers {
 		c.provers[config.Name].process.Resume()
 	}
-	if c.RunFor(time.Second); c.pendingCount != 0 {
+	c.RunFor(time.Second)
+	if c.pendingCount != 0 {
 		t.Errorf("%d blocks have no proof", c.pendingCount)
 	}
 }
@@ -406,7 +409,8 @@ func TestEveryBlockIsProvenOnceOnAFaultyNetwork(t *testing.T) {
 		c.startProver("prover-1")
 		c.runLoad(5 * time.Second)
 		c.network.LossProbability, c.network.DuplicateProbability, c.network.DelayProbability = 0, 0, 0
-		if c.RunFor(5 * time.Second); c.pendingCount != 0 {
+		c.RunFor(5 * time.Second)
+		if c.pendingCount != 0 {
 			t.Errorf("seed %d: %d blocks have no proof", seed, c.pendingCount)
 		}
 	}

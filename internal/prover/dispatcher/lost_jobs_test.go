@@ -43,13 +43,15 @@ func TestNodeWhoseJobsReachNoProverLacksAProver(t *testing.T) {
 		duration  time.Duration
 		hasProver bool
 	}{{2 * time.Second, true}, {10 * time.Second, false}} {
-		if c.runLoad(step.duration); c.dispatchers[0].Status().HasProver(0) != step.hasProver {
+		c.runLoad(step.duration)
+		if c.dispatchers[0].Status().HasProver(0) != step.hasProver {
 			t.Fatalf("at %s HasProver is %t, expected %t", c.Now(), !step.hasProver, step.hasProver)
 		}
 	}
 	// After a handover the node sends no job, so nothing else could end the verdict.
 	c.dispatchers[0].ReleaseShard(0)
-	if c.RunFor((jobLossMemoryTicks + 1) * tickInterval); !c.dispatchers[0].Status().HasProver(0) {
+	c.RunFor((jobLossMemoryTicks + 1) * tickInterval)
+	if !c.dispatchers[0].Status().HasProver(0) {
 		t.Error("the node still lacks a prover, although it has lost no job since the handover")
 	}
 }

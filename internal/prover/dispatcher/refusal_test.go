@@ -29,7 +29,8 @@ func TestSingleRefusalWaitsForAStoppingProver(t *testing.T) {
 		c.enqueueBlock(c.sealBlock(0, 1))
 		c.RunFor(25 * time.Second)
 		isStopping = !returns
-		if c.requireResults(31 * time.Second); (c.results[0].Refusal == nil) != returns {
+		c.requireResults(31 * time.Second)
+		if (c.results[0].Refusal == nil) != returns {
 			t.Errorf("the refusal is %v if the second prover's return is %t", c.results[0].Refusal, returns)
 		}
 	}
@@ -43,7 +44,8 @@ func TestRefusedPoolChangeIsRepeatedWithBackoff(t *testing.T) {
 		done(errors.New("refused"))
 	}
 	c.changeConfig(func(config *wire.Config) { config.Provers[0].Stopped = true })
-	if c.runLoad(10 * time.Second); proposalCount < 5 || proposalCount > 20 {
+	c.runLoad(10 * time.Second)
+	if proposalCount < 5 || proposalCount > 20 {
 		t.Errorf("the change was proposed %d times in 10 s, expected 5 to 20", proposalCount)
 	}
 }

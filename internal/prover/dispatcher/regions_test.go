@@ -50,7 +50,8 @@ func runRegionalLoad(t testing.TB, load regionalLoad, duration time.Duration) re
 	link, distantCount := c.NewProcess(), 0
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 		_, isJob := message.(*wire.ProofJob)
-		if c.countMessage(from, to, message); isJob {
+		c.countMessage(from, to, message)
+		if isJob {
 			roundTrip := getRoundTrip(from.Name, to)
 			if roundTrip > 0 {
 				distantCount++
@@ -126,7 +127,8 @@ func TestNodeOfALargeClusterProbesRarely(t *testing.T) {
 	slower.slowdown = 1.4
 	c.runLoad(2 * time.Second)
 	slower.jobCount = 0
-	if c.runLoad(10 * time.Second); slower.jobCount < 4 || slower.jobCount > 6 {
+	c.runLoad(10 * time.Second)
+	if slower.jobCount < 4 || slower.jobCount > 6 {
 		t.Errorf("the slower prover got %d jobs in 10 s, expected a probe every 2 s", slower.jobCount)
 	}
 }

@@ -20,7 +20,8 @@ func TestServerAnswersNodesOnly(t *testing.T) {
 			return true
 		}
 		endpoint.Send("prover-1", &wire.ProofJob{Iterations: 1})
-		if c.RunFor(time.Second); hasAnswer != (role == wire.RoleNode) {
+		c.RunFor(time.Second)
+		if hasAnswer != (role == wire.RoleNode) {
 			t.Errorf("role %s: hasAnswer is %t", role, hasAnswer)
 		}
 	}

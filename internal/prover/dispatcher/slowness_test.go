@@ -97,7 +97,8 @@ func TestSlowWitnessChecksCauseFewDuplicates(t *testing.T) {
 func (c *testCluster) requireFewDuplicates() {
 	c.t.Helper()
 	proofCount := len(c.results) + c.countRunningJobs()
-	if c.t.Logf("%d jobs for %d proofs", c.jobCount, proofCount); len(c.results) == 0 || c.jobCount > proofCount*12/10 {
+	c.t.Logf("%d jobs for %d proofs", c.jobCount, proofCount)
+	if len(c.results) == 0 || c.jobCount > proofCount*12/10 {
 		c.t.Error("expected at most 1.2 jobs for each proof")
 	}
 }
@@ -113,7 +114,8 @@ func TestNodeWithSlowLinksKeepsItsShareOfBusyProvers(t *testing.T) {
 			counts = append(counts, shard.resultCount)
 		}
 		// Four workers can complete 25 proofs per shard.
-		if t.Logf("delay %s: proofs per shard: %v", delay, counts); slices.Min(counts) < 20 {
+		t.Logf("delay %s: proofs per shard: %v", delay, counts)
+		if slices.Min(counts) < 20 {
 			t.Errorf("delay %s: a shard has %d proofs, expected at least 20", delay, slices.Min(counts))
 		}
 	}
@@ -133,7 +135,8 @@ func TestDistantProversReachTheLocalProofRate(t *testing.T) {
 			return len(c.results)
 		}
 		local, distant := countProofs(0), countProofs(70*time.Millisecond)
-		if t.Logf("%+v: %d local and %d distant proofs", options, local, distant); distant < local*95/100 {
+		t.Logf("%+v: %d local and %d distant proofs", options, local, distant)
+		if distant < local*95/100 {
 			t.Error("expected at least 95% of the local proofs")
 		}
 	}

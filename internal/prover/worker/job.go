@@ -55,7 +55,8 @@ func (j *runningJob) buildProgress(logOffset int, now time.Time) *wire.ProofProg
 		JobId: j.record.GetId(), Fraction: progress.Fraction, Log: progress.Log, Head: progress.Head,
 		ElapsedMicros: uint64(j.getWorkTime(now).Microseconds()),
 	}, logOffset)
-	if update.IsQueued = j.isQueued(); !j.isQueued() {
+	update.IsQueued = j.isQueued()
+	if !j.isQueued() {
 		update.IterationsPerSecond = j.speed.getSpeed(progress.Fraction, now)
 	}
 	return update
@@ -120,13 +121,15 @@ func (s *Server) startJob(job *runningJob) {
 	var refusal error
 	pendingParts := 2
 	finishPart := func() {
-		if pendingParts--; pendingParts == 0 {
+		pendingParts--
+		if pendingParts == 0 {
 			s.metrics.busySeconds.Add(s.options.Loop.Now().Sub(now).Seconds())
 			s.finishJob(job, refusal)
 		}
 	}
 	s.options.Loop.Go(func() {
-		if refusal = job.verifyBlocks(); refusal != nil {
+		refusal = job.verifyBlocks()
+		if refusal != nil {
 			job.isStopped.Store(true)
 		}
 		s.metrics.witnessSeconds.Add(s.options.Loop.Now().Sub(now).Seconds())

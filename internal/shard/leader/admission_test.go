@@ -13,7 +13,8 @@ import (
 // fillBacklog submits full blocks in the name of the callers in turn, until one is refused or 100 are accepted.
 func (f *fixture) fillBacklog(callers ...string) (answers []receipt.Receipt) {
 	for index := range 100 {
-		if answers = f.submit(callers[index%len(callers)], f.newTransfers(block.MaxWeight, 2, 4)...); answers[len(answers)-1].Status == receipt.StatusRefused {
+		answers = f.submit(callers[index%len(callers)], f.newTransfers(block.MaxWeight, 2, 4)...)
+		if answers[len(answers)-1].Status == receipt.StatusRefused {
 			break
 		}
 	}
@@ -154,7 +155,8 @@ func TestHeavyCallerAboveTheWeightLimitRefusesNoLightOne(t *testing.T) {
 				f.requireStatus(f.submit("noisy", f.newTransfers(1, 2, 4)...), receipt.StatusRefused)
 			}
 			maxWeight := 2 * f.backlog.weight
-			if f.fillBacklog(strings.Split("abcdefghijklmnopqrstuvwxyz", "")...); f.backlog.weight > maxWeight {
+			f.fillBacklog(strings.Split("abcdefghijklmnopqrstuvwxyz", "")...)
+			if f.backlog.weight > maxWeight {
 				t.Errorf("light callers raised the backlog's weight to %d, expected at most %d", f.backlog.weight, maxWeight)
 			}
 		})
@@ -201,7 +203,8 @@ func TestShareOfTheProversPermitsNoFurtherLightBlocks(t *testing.T) {
 	f := newFixture(t)
 	expected := f.admission.blockLimit
 	f.env.WorkerShare = 100
-	if f.advance(TickInterval); f.admission.blockLimit != expected {
+	f.advance(TickInterval)
+	if f.admission.blockLimit != expected {
 		t.Errorf("an empty backlog may have %d blocks, expected %d", f.admission.blockLimit, expected)
 	}
 }

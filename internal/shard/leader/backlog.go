@@ -159,7 +159,8 @@ func (b *backlog) removeOldest() *Block {
 	b.blocks[0], b.blocks = nil, b.blocks[1:]
 	b.weight -= oldest.weight
 	for caller, weight := range oldest.callerWeights {
-		if b.callerWeights[caller] -= weight; b.callerWeights[caller] == 0 {
+		b.callerWeights[caller] -= weight
+		if b.callerWeights[caller] == 0 {
 			delete(b.callerWeights, caller)
 		}
 	}

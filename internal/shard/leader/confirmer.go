@@ -42,7 +42,8 @@ func (c *confirmer) record(confirmation Confirmation, height block.Height, err e
 		c.answered, c.height = confirmation, height
 	case confirmation == c.requested:
 		c.requested = c.answered
-		if c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool { return waiting.isFinished }); len(c.waiting) > 0 {
+		c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool { return waiting.isFinished })
+		if len(c.waiting) > 0 {
 			c.requestThrough(c.arrived)
 		}
 	}

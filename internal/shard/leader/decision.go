@@ -53,7 +53,8 @@ func (e *executor) checkInput(waiting *request) (receipt.Receipt, progress) {
 		// A slice may be running, whose keys and flags must stay.
 		last := sliceOperations
 		e.keys[last] = operation.Key()
-		if e.env.MarkCandidates(e.keys[last:], waiting.inputNumber, e.isCandidate[last:]); e.isCandidate[last] {
+		e.env.MarkCandidates(e.keys[last:], waiting.inputNumber, e.isCandidate[last:])
+		if e.isCandidate[last] {
 			return receipt.Receipt{}, needsRead
 		}
 	}

@@ -202,7 +202,8 @@ func TestPayeeThatIsClosedBetweenTheStepsIsNamed(t *testing.T) {
 	f := newDebtorFixture(t, version.V5)
 	group := slices.Concat(f.newTransfers(1, 4, 6), f.newTransfers(1, 3, 6), f.newTransfers(1, 5, 7))
 	f.orderEscrows(time.Minute, group)
-	if f.advance(time.Second); f.Summarize().EscrowCount != 2 {
+	f.advance(time.Second)
+	if f.Summarize().EscrowCount != 2 {
 		t.Errorf("the summary is %+v, expected 2 escrows", f.Summarize())
 	}
 	answers := f.submitConfirmed(stageGroup(group, block.StagePayout)...)
@@ -210,7 +211,8 @@ func TestPayeeThatIsClosedBetweenTheStepsIsNamed(t *testing.T) {
 	if answers[0].Refusal != receipt.RefusalLinked || answers[1].Account != 0 || answers[2].Account != 7 {
 		t.Errorf("the answers are %+v, expected only the last to name account 7", answers)
 	}
-	if f.advance(time.Second); f.countReturns() != 2 || f.Summarize().EscrowCount != 0 {
+	f.advance(time.Second)
+	if f.countReturns() != 2 || f.Summarize().EscrowCount != 0 {
 		t.Errorf("the blocks have %d returns and the summary is %+v, expected 2 and no escrow", f.countReturns(), f.Summarize())
 	}
 }

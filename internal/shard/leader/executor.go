@@ -111,7 +111,8 @@ func (e *executor) queueForward(forward *Forward) {
 	for end := 0; end < count; {
 		first := end
 		// A slice ends before a linked group that it cannot hold whole.
-		if end = min(first+sliceOperations, count); end < count {
+		end = min(first+sliceOperations, count)
+		if end < count {
 			end -= int(forward.Operations[end].GetDetails().Link.Index)
 		}
 		e.queue.Push(forward.Caller, task{call: current, first: first, end: end}, end-first)
@@ -173,7 +174,7 @@ func (e *executor) runSlice(current *call, first, end int) {
 			}
 			mustRead = result == needsRead
 		}
-		switch waiting := e.holdOperation(current, index); {
+		switch waiting := e.queueOperation(current, index); {
 		case waiting == nil:
 		case mustRead:
 			e.requestRead(waiting)
@@ -190,8 +191,8 @@ func (e *executor) checkCaller(current *call) {
 	}
 }
 
-// holdOperation makes the operation wait behind its payer's earlier ones. At the caller's limit it refuses it and returns nil.
-func (e *executor) holdOperation(current *call, index int) *request {
+// queueOperation makes the operation wait behind its payer's earlier ones. At the caller's limit it refuses it and returns nil.
+func (e *executor) queueOperation(current *call, index int) *request {
 	held := e.callers[current.queueName]
 	if held == nil {
 		held = &callerQueues{newest: make(map[block.AccountID]*request)}
@@ -329,7 +330,8 @@ func (e *executor) requestRead(waiting *request) {
 	operation := waiting.getOperation()
 	if operation.Kind == block.KindRefund {
 		payment := operation.GetRefundedPayment()
-		if waiting.refundBaseline = e.backlog.refunds.startWatch(payment); waiting.isWatching {
+		waiting.refundBaseline = e.backlog.refunds.startWatch(payment)
+		if waiting.isWatching {
 			e.backlog.refunds.endWatch(payment)
 		}
 		waiting.isWatching = true

@@ -138,7 +138,8 @@ func (f *fixture) step(call func()) {
 		f.sealed = append(f.sealed, closed.Hash())
 		f.step(func() { f.HandleHashed(f.sealed[len(f.sealed)-1]) })
 	}
-	if f.isContinueDue = f.isContinueDue || ready.NeedsContinue; f.isContinueDue && !f.isBusy {
+	f.isContinueDue = f.isContinueDue || ready.NeedsContinue
+	if f.isContinueDue && !f.isBusy {
 		f.isContinueDue = false
 		f.step(f.Continue)
 	}

@@ -52,7 +52,7 @@ func (e *executor) holdGroup(current *call, index, count int, isCandidate []bool
 	}
 	g := new(group)
 	for position := range operations {
-		operation, member := &operations[position], e.holdOperation(current, index+position)
+		operation, member := &operations[position], e.queueOperation(current, index+position)
 		hasSamePayer := func(earlier block.Operation) bool { return earlier.From == operation.From }
 		member.group, g.members = g, append(g.members, member)
 		g.followsMember = append(g.followsMember, slices.ContainsFunc(operations[:position], hasSamePayer))

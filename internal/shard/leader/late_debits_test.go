@@ -95,7 +95,8 @@ func TestFirstDebitOfADayWaitsForTheEarlierDaysBlocks(t *testing.T) {
 		f.requireStatus(f.submit("", f.newTransfers(1, 4, 2)...), receipt.StatusAccepted)
 		f.requireStatus(group, receipt.StatusUnknown)
 		f.commitBlocksAt(f.env.LedgerTime + block.Timestamp(orderingDelay.Microseconds()))
-		if f.advance(2 * BlockInterval); orderingDelay < 0 {
+		f.advance(2 * BlockInterval)
+		if orderingDelay < 0 {
 			f.requireResult(group, block.ResultOK)
 		} else {
 			f.requireResult(group[:1], block.ResultExceedsDebitLimit)
@@ -146,7 +147,8 @@ func TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted(t *testing.T) {
 		f.HandleOrderedPeriod(f.orderedPeriodReads[1], stored, nil)
 	})
 	f.requireResult(answers, block.ResultExceedsDebitLimit)
-	if f.requireRemainder(50); len(f.orderedPeriodReads) != 2 {
+	f.requireRemainder(50)
+	if len(f.orderedPeriodReads) != 2 {
 		t.Errorf("the leader started %d reads, expected 2", len(f.orderedPeriodReads))
 	}
 }

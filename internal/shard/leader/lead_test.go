@@ -11,7 +11,8 @@ import (
 
 func (f *fixture) newOperation(kind block.Kind, amount uint64, details block.Details) block.Operation {
 	operation := f.newTransfers(1, 2, 4)[0]
-	if operation.Kind, operation.Amount, operation.Details = kind, amount, &details; details.Target.From != 0 {
+	operation.Kind, operation.Amount, operation.Details = kind, amount, &details
+	if details.Target.From != 0 {
 		operation.To = 0
 	}
 	return operation
@@ -94,7 +95,8 @@ func TestHoldExpiresOnlyOnceTheWallClocksReachItsExpiry(t *testing.T) {
 	if f.sealer.builder.GetHoldPayee(hold.Key()) == 0 {
 		t.Fatal("the hold has ended 9 s after its expiry, with a lead of 10 s")
 	}
-	if f.advance(2 * time.Second); f.sealer.builder.GetHoldPayee(hold.Key()) != 0 {
+	f.advance(2 * time.Second)
+	if f.sealer.builder.GetHoldPayee(hold.Key()) != 0 {
 		t.Error("the hold is open 11 s after its expiry, with a lead of 10 s")
 	}
 }

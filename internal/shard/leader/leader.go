@@ -353,10 +353,12 @@ func (l *Leader) Summarize() Summary {
 		return summary
 	}
 	oldest := l.backlog.blocks[0]
-	if summary.ConfigVersion = oldest.configVersion; summary.Age <= l.admission.limits.age {
+	summary.ConfigVersion = oldest.configVersion
+	if summary.Age <= l.admission.limits.age {
 		return summary
 	}
-	switch summary.StalledNumber = oldest.Number; {
+	summary.StalledNumber = oldest.Number
+	switch {
 	case oldest.Number <= l.env.getStatus().Number:
 		summary.StalledOn = "the leader's disk"
 	case !oldest.isDurable(l.env):

@@ -63,7 +63,8 @@ func TestRefundCountsWhatWasCommittedDuringItsRead(t *testing.T) {
 	second := f.submit("second", newRefund())
 	f.advance(BlockInterval)
 	f.commitBlocks()
-	if f.completeReads(Input{}); second[0].Result != block.ResultExceedsPayment || len(f.backlog.refunds.watches) != 0 {
+	f.completeReads(Input{})
+	if second[0].Result != block.ResultExceedsPayment || len(f.backlog.refunds.watches) != 0 {
 		t.Errorf("the second refund got %+v, expected it to exceed the payment", second[0])
 	}
 }
@@ -116,7 +117,8 @@ func TestAdoptedBlockKeepsItsIDsAndNeedsNewCopies(t *testing.T) {
 	}
 	f.step(func() { f.HandleProof(1, []block.Hash{header.Hash()}, []byte("proof"), nil) })
 	for index, name := range []string{"a", "b"} {
-		if f.step(func() { f.HandleCopy(name, 1, 1, header.BodyHash) }); len(f.runs) != index {
+		f.step(func() { f.HandleCopy(name, 1, 1, header.BodyHash) })
+		if len(f.runs) != index {
 			t.Errorf("%d runs were proposed with %d copies", len(f.runs), index+1)
 		}
 	}
@@ -126,7 +128,8 @@ func TestResendDoesNotWaitOutASecondInterval(t *testing.T) {
 	for age, expectedCount := range map[time.Duration]int{0: 0, BlockInterval: 1} {
 		f := newFixture(t)
 		f.submitForward(&Forward{Age: age, Operations: f.newTransfers(1, 2, 3)})
-		if f.advance(2 * resendGatherTime); len(f.sealed) != expectedCount {
+		f.advance(2 * resendGatherTime)
+		if len(f.sealed) != expectedCount {
 			t.Errorf("%d blocks were sealed after a forward of age %v, expected %d", len(f.sealed), age, expectedCount)
 		}
 	}
@@ -149,10 +152,12 @@ func TestBusyShardSkipsItsTurnButNotItsInterval(t *testing.T) {
 	f.submit("", f.newTransfers(1, 2, 3)...)
 	f.advance(f.sealer.turnTime.Sub(f.env.Now) + BlockInterval*4/5)
 	f.submit("", f.newTransfers(block.MaxWeight+1, 2, 4)...)
-	if f.advance(BlockInterval / 2); len(f.sealed) != 2 {
+	f.advance(BlockInterval / 2)
+	if len(f.sealed) != 2 {
 		t.Fatalf("%d blocks were sealed after the turn, expected the first one and the full one", len(f.sealed))
 	}
-	if f.advance(BlockInterval / 2); len(f.sealed) != 3 {
+	f.advance(BlockInterval / 2)
+	if len(f.sealed) != 3 {
 		t.Fatalf("%d blocks were sealed one interval after the third had opened, expected 3", len(f.sealed))
 	}
 }
@@ -201,7 +206,8 @@ func TestBodyIsResentOnceTheStepDelayHasFallen(t *testing.T) {
 	f.env.StepDelay = detector.NewStepDelay(5 * time.Second)
 	f.submit("", f.newTransfers(1, 2, 4)...)
 	for expected := 1; expected <= 2; expected++ {
-		if f.advance(700 * time.Millisecond); len(f.copies) != expected {
+		f.advance(700 * time.Millisecond)
+		if len(f.copies) != expected {
 			t.Fatalf("at a step delay of %v, the body has been sent %d times, expected %d", time.Duration(f.env.StepDelay), len(f.copies), expected)
 		}
 		f.env.StepDelay = detector.NewStepDelay(200 * time.Millisecond)

@@ -46,7 +46,8 @@ func BenchmarkPendingIndex(b *testing.B) {
 				b.Fatal("found a key that was not added")
 			}
 		}
-		if index.add(key, at); sequence >= len(indexes)*block.MaxWeight {
+		index.add(key, at)
+		if sequence >= len(indexes)*block.MaxWeight {
 			index.removeOldest(1)
 		}
 	}

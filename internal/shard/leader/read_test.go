@@ -32,7 +32,8 @@ func TestTimeoutCancelsOnlyTheReadsOfItsCall(t *testing.T) {
 		read.Cancel = func() { cancelledCount += len(read.Operations) }
 	}
 	f.advance(TickInterval)
-	if f.requireCause(expired, CauseWaitTimeout); cancelledCount != len(expired) {
+	f.requireCause(expired, CauseWaitTimeout)
+	if cancelledCount != len(expired) {
 		t.Errorf("the reads of %d operations were cancelled, expected %d", cancelledCount, len(expired))
 	}
 }

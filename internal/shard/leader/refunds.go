@@ -58,7 +58,8 @@ func (x *refundIndex) recordCredits(credits []block.Credit) {
 }
 
 func (x *refundIndex) releaseBlock(body *block.Body) {
-	if x.idleBlocks++; x.idleBlocks > refundIdleBlocks {
+	x.idleBlocks++
+	if x.idleBlocks > refundIdleBlocks {
 		x.totals, x.indexedNumber, x.isComplete = nil, 0, false
 	}
 	isIndexed := x.isComplete || body.Number <= x.indexedNumber
@@ -91,7 +92,8 @@ func (x *refundIndex) startWatch(payment block.Payment) block.PaymentTotals {
 }
 
 func (x *refundIndex) endWatch(payment block.Payment) {
-	if x.watches[payment].usageCount--; x.watches[payment].usageCount == 0 {
+	x.watches[payment].usageCount--
+	if x.watches[payment].usageCount == 0 {
 		delete(x.watches, payment)
 	}
 }
@@ -104,7 +106,8 @@ func (x *refundIndex) sumSince(payment block.Payment, baseline block.PaymentTota
 // completeRefundIndex indexes one block after another, and returns false if the budget ends first.
 func (b *backlog) completeRefundIndex() bool {
 	x := &b.refunds
-	if x.idleBlocks = 0; x.totals == nil {
+	x.idleBlocks = 0
+	if x.totals == nil {
 		x.totals = make(map[block.Payment]block.PaymentTotals)
 	}
 	for !x.isComplete && b.env.hasBudget() {

@@ -272,7 +272,8 @@ func (s *sealer) sealBlock() {
 		return
 	}
 	s.overdueTime = time.Time{}
-	if s.consumeInbox(block.MaxWeight, block.MaxWeight); s.builder.Weight() == 0 {
+	s.consumeInbox(block.MaxWeight, block.MaxWeight)
+	if s.builder.Weight() == 0 {
 		s.builder.AbandonEmptyBlock()
 		return
 	}

@@ -99,7 +99,8 @@ func (s *submitter) submitRuns() {
 		if !run.isProposed && run.hasConflicted && isPredecessorInDoubt {
 			return
 		}
-		if isPredecessorInDoubt = run.isProposed; !run.isProposed {
+		isPredecessorInDoubt = run.isProposed
+		if !run.isProposed {
 			run.isProposed, s.env.ready.Runs = true, append(s.env.ready.Runs, run)
 		}
 	}

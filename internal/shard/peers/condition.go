@@ -67,7 +67,8 @@ func (m *Monitor) assessCondition() {
 			condition.FasterPeers = append(condition.FasterPeers, current.name)
 		}
 	}
-	if a.slowerTicks++; len(condition.FasterPeers) == 0 {
+	a.slowerTicks++
+	if len(condition.FasterPeers) == 0 {
 		a.slowerTicks = 0
 	} else if a.slowerTicks >= slowTicks {
 		a.slowUntilTick = ticks + int64(recoveryTicks)

@@ -76,11 +76,13 @@ func TestPeerIsDisconnectedWithinItsBound(t *testing.T) {
 	} {
 		c := startCluster()
 		observer := c.nodes["b"]
-		if observer.changeCount = 0; !observer.GetMember("a", 0).IsConnected {
+		observer.changeCount = 0
+		if !observer.GetMember("a", 0).IsConnected {
 			t.Fatal("the peer is not connected before the fault")
 		}
 		fault.start(c)
-		if c.RunFor(fault.bound); observer.GetMember("a", 0).IsConnected || !observer.GetMember("c", 0).IsConnected {
+		c.RunFor(fault.bound)
+		if observer.GetMember("a", 0).IsConnected || !observer.GetMember("c", 0).IsConnected {
 			t.Errorf("%s: after %v the members are %+v and %+v", name, fault.bound, observer.GetMember("a", 0), observer.GetMember("c", 0))
 		}
 	}
@@ -93,7 +95,8 @@ func TestPausedNodeDoesNotBlameItsPeers(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	paused.changeCount = 0
 	paused.process.Resume()
-	if c.RunFor(time.Second); paused.changeCount != 0 || paused.GetCondition().IsSlow {
+	c.RunFor(time.Second)
+	if paused.changeCount != 0 || paused.GetCondition().IsSlow {
 		t.Errorf("the node saw %d changes, and its condition is %+v", paused.changeCount, paused.GetCondition())
 	}
 }

@@ -30,7 +30,8 @@ func (r *reader) readBodies(query *wire.BodiesQuery) ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if weight += entry.Header.Weight; weight > MaxBodiesWeight {
+		weight += entry.Header.Weight
+		if weight > MaxBodiesWeight {
 			return nil, fmt.Errorf("%d blocks from number %d are above the weight limit of %d", count, first, MaxBodiesWeight)
 		}
 		bodies[index] = encoded

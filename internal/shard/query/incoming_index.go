@@ -20,7 +20,8 @@ func (x *IncomingIndex) advanceTo(inbox []block.InboxSegment) {
 	}
 	for ; len(x.segments) > 0 && x.segments[0].Height < inbox[0].Height; x.segments = x.segments[1:] {
 		for _, credit := range x.segments[0].Credits {
-			if x.sums[credit.To] -= credit.Amount; x.sums[credit.To] == 0 {
+			x.sums[credit.To] -= credit.Amount
+			if x.sums[credit.To] == 0 {
 				delete(x.sums, credit.To)
 			}
 		}

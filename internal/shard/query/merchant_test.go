@@ -53,7 +53,8 @@ func newMerchantView(t testing.TB, fs vfs.FS, accountCount uint64, blockCount, w
 	newPayment := func(shard block.ShardID) *block.Operation {
 		idCount++
 		payment := &block.Operation{From: block.NewAccountID(shard, 1+random.Uint64N(accountCount-1), merchantShardCount), To: merchant, Amount: 1}
-		if binary.BigEndian.PutUint64(payment.ID[:], idCount); editPayment != nil {
+		binary.BigEndian.PutUint64(payment.ID[:], idCount)
+		if editPayment != nil {
 			editPayment(payment)
 		}
 		return payment
@@ -65,7 +66,8 @@ func newMerchantView(t testing.TB, fs vfs.FS, accountCount uint64, blockCount, w
 			segment.Credits[index] = payment.NewCredit(payment.To, 1)
 		}
 		builder.OpenBlock(1)
-		if view.Inbox = append(view.Inbox, segment); len(view.Inbox) > merchantInboxLag {
+		view.Inbox = append(view.Inbox, segment)
+		if len(view.Inbox) > merchantInboxLag {
 			builder.ConsumeSegment(view.Inbox[0])
 			view.Inbox = view.Inbox[1:]
 		}
@@ -154,7 +156,8 @@ func BenchmarkShopperStatement(b *testing.B) {
 		payment.To = getAccount(shopperCount + 2*random.IntN(otherPairCount) + 1)
 		// The rotation gives each shopper both local payments and credits.
 		const spacing = weight / shopperCount
-		if paymentCount++; paymentCount%spacing == 0 && paymentCount%(4*weight) < weight {
+		paymentCount++
+		if paymentCount%spacing == 0 && paymentCount%(4*weight) < weight {
 			payment.To = getAccount((paymentCount/spacing + 7*(paymentCount/weight)) % shopperCount)
 		}
 	})

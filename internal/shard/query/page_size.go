@@ -13,7 +13,8 @@ type labeled interface {
 func countFitting[T labeled](elements []T) int {
 	textBytes := 0
 	for count, element := range elements {
-		if textBytes += len(element.GetReference()) + len(element.GetExternalId()); textBytes > maxPageTextBytes {
+		textBytes += len(element.GetReference()) + len(element.GetExternalId())
+		if textBytes > maxPageTextBytes {
 			return count
 		}
 	}

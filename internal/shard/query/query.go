@@ -85,7 +85,8 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		answer, err = r.proveOperation(query.OperationPath)
 	case *wire.ShardQuery_AccountPath:
 		account := block.AccountID(query.AccountPath.GetAccount())
-		if answer.HasIncoming = r.hasUnconsumedCredit(account); !answer.HasIncoming {
+		answer.HasIncoming = r.hasUnconsumedCredit(account)
+		if !answer.HasIncoming {
 			answer.Path, err = r.proveAccount(account)
 		}
 	case *wire.ShardQuery_Payments:

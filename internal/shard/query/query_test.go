@@ -75,7 +75,8 @@ func newFixture(t *testing.T, blockCount int) *fixture {
 	for _, shardStore := range f.stores[1:] {
 		shardStore.SetHistory(&wire.Config{History: history})
 	}
-	if scheduler.RunFor(time.Second); f.stores[1].GetColdNumber() == 0 {
+	scheduler.RunFor(time.Second)
+	if f.stores[1].GetColdNumber() == 0 {
 		t.Fatalf("no block is cold, with error %v", process.Err())
 	}
 	return f
@@ -305,7 +306,8 @@ func FuzzAccountDecoder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoder := NewAccountDecoder(&wire.ShardAnswer{Accounts: data})
 		for count := 1; decoder.HasNext(); count++ {
-			if decoder.DecodeAccount(1); count > len(data) {
+			decoder.DecodeAccount(1)
+			if count > len(data) {
 				t.Fatalf("%d bytes gave %d accounts", len(data), count)
 			}
 		}

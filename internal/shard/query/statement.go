@@ -146,7 +146,8 @@ func (s *statementScan) addFilteredBalances() error {
 			heights = append(heights, height)
 		}
 	}
-	if slices.Sort(heights); s.descending {
+	slices.Sort(heights)
+	if s.descending {
 		slices.Reverse(heights)
 	}
 	s.entries = nil

@@ -11,10 +11,10 @@ import (
 // adoptionProbeFlag separates the probe numbers of an adoption from those of the bodyFetcher.
 const adoptionProbeFlag = 1 << 63
 
-func (t *term) getProbeNumber() uint64 { return adoptionProbeFlag | uint64(t.epoch) }
+func (t *epochState) getProbeNumber() uint64 { return adoptionProbeFlag | uint64(t.epoch) }
 
 // collectAdopted passes the adopted blocks that are at hand to the standby. It returns the others' hashes.
-func (t *tenure) collectAdopted() (missing [][]byte) {
+func (t *leadership) collectAdopted() (missing [][]byte) {
 	for _, id := range t.env.getStatus().Adopted {
 		switch cached := t.cache.findByHeader(id.Hash); {
 		case cached == nil:
@@ -29,7 +29,7 @@ func (t *tenure) collectAdopted() (missing [][]byte) {
 	return missing
 }
 
-func (t *tenure) requestAdopted(missing [][]byte) {
+func (t *leadership) requestAdopted(missing [][]byte) {
 	switch current := t.current; {
 	case current.missingTicks > t.env.getTimeoutTicks(adoptionTicks, adoptionSteps):
 		t.env.Logger.Warn("no reachable replica has an adopted block; giving up the epoch", "missing_blocks", len(missing))
@@ -56,18 +56,18 @@ func (t *tenure) requestAdopted(missing [][]byte) {
 }
 
 // isAnswerInTransit reports whether bulk data arrives from member, and its answer to the request may be queued behind that.
-func (t *tenure) isAnswerInTransit(member peers.Member) bool {
+func (t *leadership) isAnswerInTransit(member peers.Member) bool {
 	return t.current.requestTick != 0 && member.IsConnected && !slices.Contains(t.current.answeredPeers, member.Name) &&
 		t.env.Network.GetBulkProgress(member.Name).IsReceiving
 }
 
-func (t *tenure) handleProbeReply(from string, reply *wire.BodyProbe) {
+func (t *leadership) handleProbeReply(from string, reply *wire.BodyProbe) {
 	if current := t.current; current != nil && reply.GetProbeNumber() == current.getProbeNumber() && !slices.Contains(current.answeredPeers, from) {
 		current.answeredPeers = append(current.answeredPeers, from)
 	}
 }
 
-func (t *tenure) tickAdoption() {
+func (t *leadership) tickAdoption() {
 	if t.current != nil && t.current.missingCount > 0 && !slices.ContainsFunc(t.env.listPeers(), t.isAnswerInTransit) {
 		t.current.missingTicks++
 	}

@@ -36,9 +36,12 @@ func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes [
 	var sources []string
 	if isRebuilding {
 		sources = f.selectSalvageSource(env)
-	} else if sources = env.listSources(func(status *wire.ReplicaStatus) bool { return hasBlock(status, first) }); len(sources) == 0 {
-		// A peer that has not committed the block may still have saved its body.
-		sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
+	} else {
+		sources = env.listSources(func(status *wire.ReplicaStatus) bool { return hasBlock(status, first) })
+		if len(sources) == 0 {
+			// A peer that has not committed the block may still have saved its body.
+			sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
+		}
 	}
 	if len(sources) == 0 {
 		return

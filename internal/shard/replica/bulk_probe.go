@@ -38,7 +38,7 @@ type bulkComparison struct {
 	isSlow       bool
 }
 
-func (t *tenure) tickBulkComparison(current *term) {
+func (t *leadership) tickBulkComparison(current *epochState) {
 	env, comparison := t.env, &current.bulkComparison
 	if comparison.id == 0 || env.ticks-comparison.startTick >= bulkProbeTicks {
 		*comparison = bulkComparison{}
@@ -54,7 +54,7 @@ func (t *tenure) tickBulkComparison(current *term) {
 }
 
 // maybeCompareOutboundLinks sends an empty probe behind the queued bodies. The follower's probe has their size.
-func (t *tenure) maybeCompareOutboundLinks(current *term) {
+func (t *leadership) maybeCompareOutboundLinks(current *epochState) {
 	env := t.env
 	byteCount, age := current.leader.MeasureUnreplicated()
 	if age < time.Duration(env.getTimeoutTicks(bulkLagTicks, bulkLagSteps))*election.TickInterval {
@@ -66,7 +66,7 @@ func (t *tenure) maybeCompareOutboundLinks(current *term) {
 }
 
 // handleForwardLossNotice has every follower probe the leader. If one probe arrives, routers can relay through that follower.
-func (t *tenure) handleForwardLossNotice() {
+func (t *leadership) handleForwardLossNotice() {
 	if t.getLeader() == nil || t.current.bulkComparison.id != 0 {
 		return
 	}
@@ -76,7 +76,7 @@ func (t *tenure) handleForwardLossNotice() {
 }
 
 // startBulkComparison requests the probe between the first two followers that it returns, or returns nil.
-func (t *tenure) startBulkComparison(byteCount, minDelayTicks int) []peers.Member {
+func (t *leadership) startBulkComparison(byteCount, minDelayTicks int) []peers.Member {
 	env := t.env
 	followers := slices.DeleteFunc(slices.Clone(env.voters), func(voter peers.Member) bool {
 		return voter.Name == env.Name || !voter.IsConnected || !voter.Status.GetEligible()
@@ -91,14 +91,14 @@ func (t *tenure) startBulkComparison(byteCount, minDelayTicks int) []peers.Membe
 	return followers
 }
 
-func (t *tenure) requestBulkProbe(sender, recipient string) {
+func (t *leadership) requestBulkProbe(sender, recipient string) {
 	comparison := &t.current.bulkComparison
 	t.env.Network.Send(sender, &wire.BulkProbeRequest{
 		Shard: uint32(t.env.Shard), Id: comparison.id, Recipient: recipient, PaddingBytes: uint32(min(comparison.byteCount, maxBulkProbeBytes)),
 	})
 }
 
-func (t *tenure) handleBulkProbeReply(from string, reply *wire.BulkProbeReply) {
+func (t *leadership) handleBulkProbeReply(from string, reply *wire.BulkProbeReply) {
 	if t.current == nil || t.current.bulkComparison.id != reply.GetId() {
 		return
 	}
@@ -110,12 +110,12 @@ func (t *tenure) handleBulkProbeReply(from string, reply *wire.BulkProbeReply) {
 	}
 }
 
-func (s *supplier) handleBulkProbeRequest(from string, request *wire.BulkProbeRequest) {
+func (s *peerServer) handleBulkProbeRequest(from string, request *wire.BulkProbeRequest) {
 	s.env.Network.SendBulk(request.GetRecipient(), &wire.BulkProbe{
 		Shard: uint32(s.env.Shard), Id: request.GetId(), Leader: from, Padding: make([]byte, min(request.GetPaddingBytes(), maxBulkProbeBytes)),
 	})
 }
 
-func (s *supplier) handleBulkProbe(from string, probe *wire.BulkProbe) {
+func (s *peerServer) handleBulkProbe(from string, probe *wire.BulkProbe) {
 	s.env.Network.Send(probe.GetLeader(), &wire.BulkProbeReply{Shard: uint32(s.env.Shard), Id: probe.GetId(), Sender: from})
 }

@@ -23,12 +23,12 @@ const (
 
 // candidate runs the election: it collects the input, publishes the replica's status and carries out the decision.
 type candidate struct {
-	env      *environment
-	storage  *storage
-	cache    *blockCache
-	repairer *repairer
-	standby  *standby
-	tenure   *tenure
+	env        *environment
+	storage    *storage
+	cache      *blockCache
+	repairer   *repairer
+	standby    *standby
+	leadership *leadership
 
 	election        election.Election
 	isStepScheduled bool
@@ -66,7 +66,7 @@ func (c *candidate) tick() {
 	}
 	c.standby.commitRate -= c.standby.commitRate / uint64(time.Second/election.TickInterval)
 	isUseful := decision.IsFirstCandidate && accountCount >= c.env.Tuning.StandbyAccounts && c.standby.commitRate <= maxRate
-	if isUseful || decision.IsSuccessor || c.tenure.isLeading() {
+	if isUseful || decision.IsSuccessor || c.leadership.isLeading() {
 		c.usefulTicks, c.uselessTicks = c.usefulTicks+1, 0
 	} else {
 		c.usefulTicks, c.uselessTicks = 0, c.uselessTicks+1
@@ -85,16 +85,17 @@ func (c *candidate) runElection(step func(*election.Input) election.Decision) el
 	env.refreshMembers(status)
 	decision := step(&election.Input{
 		Shard: env.getStatus(), Own: env.own, Voters: env.voters, IsStopping: env.condition.Stopping, IsChainElecting: env.Chain.IsElecting(),
-		StepDelay: env.Chain.GetStepDelay(), UnreplicatedTicks: c.tenure.getUnreplicatedTicks(),
+		StepDelay: env.Chain.GetStepDelay(), UnreplicatedTicks: c.leadership.getUnreplicatedTicks(),
 	})
-	if status.TrustedEpoch = uint64(decision.TrustedEpoch); decision.TrustedEpoch < env.getStatus().Epoch {
+	status.TrustedEpoch = uint64(decision.TrustedEpoch)
+	if decision.TrustedEpoch < env.getStatus().Epoch {
 		status.Held = c.cache.listUnordered()
 	}
 	if status.GetLeading() {
-		c.tenure.recordStall(decision.IsStalled && decision.Successor != "")
-		c.tenure.setSuccessor(decision.Successor)
+		c.leadership.recordStall(decision.IsStalled && decision.Successor != "")
+		c.leadership.setSuccessor(decision.Successor)
 	}
-	status.Successor = c.tenure.successor
+	status.Successor = c.leadership.successor
 	env.Monitor.Publish(status, c.storage.saveLatency.Get())
 	if decision.IsSuccessor || decision.ShouldClaim {
 		c.uselessTicks = 0
@@ -115,9 +116,9 @@ func (c *candidate) newStatus() *wire.ReplicaStatus {
 	missingNumber := c.storage.getMissingHistoryNumber()
 	return &wire.ReplicaStatus{
 		Shard: uint32(env.Shard), StoreId: storeID, Epoch: uint64(env.getStatus().Epoch), Number: uint64(tipNumber),
-		Leading: c.tenure.isLeading(), Successor: c.tenure.successor, RefusedHash: c.tenure.refusal.hash, Warm: c.standby.isWarm(),
-		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
-		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.tenure.hasStalledRecently() || missingNumber > 0,
+		Leading: c.leadership.isLeading(), Successor: c.leadership.successor, RefusedHash: c.leadership.refusal.hash, Warm: c.standby.isWarm(),
+		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.leadership.isHalted(),
+		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.leadership.hasStalledRecently() || missingNumber > 0,
 		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow, Problem: c.problem, MissingHistoryNumber: uint64(missingNumber),
 	}
 }

@@ -79,7 +79,7 @@ var (
 )
 
 // startInputRead supplies the inputs of a leader's read. An operation that needs the location waits alone.
-func (t *tenure) startInputRead(current *term, read *leader.Read) {
+func (t *leadership) startInputRead(current *epochState, read *leader.Read) {
 	shard, local := t.env.Shard, []*leader.Read{read}
 	var cold []*leader.Read
 	// If the pool refuses a read, its operations time out.
@@ -91,8 +91,11 @@ func (t *tenure) startInputRead(current *term, read *leader.Read) {
 		for _, single := range read.Split() {
 			if err := readInputs(source, shard, single); errors.Is(err, store.ErrUnavailable) {
 				cold = append(cold, single)
-			} else if local = append(local, single); err != nil {
-				return err
+			} else {
+				local = append(local, single)
+				if err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -111,7 +114,7 @@ func (t *tenure) startInputRead(current *term, read *leader.Read) {
 	}
 }
 
-func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
+func (t *leadership) startColdInputRead(current *epochState, single *leader.Read) {
 	shard := t.env.Shard
 	cold := newColdRead(coldPointReadTimeout, func(source *store.Store) error { return readInputs(source, shard, single) })
 	t.storage.startRead(workpool.ClassColdPoint, single.Caller, 0, cold.run, func(err error) {
@@ -125,7 +128,7 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 }
 
 // startOrderedPeriodRead supplies the late debits of the period in which request.Last was ordered.
-func (t *tenure) startOrderedPeriodRead(current *term, request *leader.OrderedPeriodRead) {
+func (t *leadership) startOrderedPeriodRead(current *epochState, request *leader.OrderedPeriodRead) {
 	var stored state.OrderedPeriod
 	read := func(source *store.Store) (err error) {
 		stored, err = source.ReadOrderedPeriod(&request.Last, request.Cycle)

@@ -69,7 +69,8 @@ func (c *committer) advance() {
 		case c.discardSupersededBody():
 			continue
 		default:
-			if c.work += max(c.entries[0].Header.Weight, minCommitWork); c.work >= maxCommitWork {
+			c.work += max(c.entries[0].Header.Weight, minCommitWork)
+			if c.work >= maxCommitWork {
 				c.env.post(func() {
 					c.work = 0
 					c.advance()
@@ -127,7 +128,8 @@ func (c *committer) fetchEntries() {
 	c.isFetchingEntries = true
 	c.env.Chain.ListShardEntries(c.env.Shard, c.storage.tip.Header.Number+1, maxQueuedEntries/2, func(entries []block.Entry, err error) {
 		c.env.post(func() {
-			if c.isFetchingEntries = false; err != nil || len(entries) == 0 {
+			c.isFetchingEntries = false
+			if err != nil || len(entries) == 0 {
 				c.env.Logger.Debug("no chain entries for catch-up; retrying on the next tick", "error", err)
 				c.copyIfEntriesExpired()
 				c.readLocationIfNoSource()

@@ -169,7 +169,8 @@ func (d *downloader) startWrite(current *storeDownload, chunk *wire.StoreChunk) 
 	current.isWriting = true
 	env.Loop.Go(func() {
 		missingBytes := chunk.GetRemainingBytes() - d.owner.countStagedBytes(int(chunk.GetFileIndex()))
-		if spaceErr = store.CheckSpace(env.FS, env.FS.PathDir(env.Directory), max(missingBytes, 0)); spaceErr == nil {
+		spaceErr = store.CheckSpace(env.FS, env.FS.PathDir(env.Directory), max(missingBytes, 0))
+		if spaceErr == nil {
 			skippedCount, err = d.owner.writeChunk(current.source, chunk)
 		}
 	}, func() {

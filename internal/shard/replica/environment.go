@@ -50,10 +50,12 @@ func (e *environment) post(task func()) {
 
 func (e *environment) tick() {
 	e.ticks++
-	if e.chainOutageTicks++; e.Chain.Health().Healthy {
+	e.chainOutageTicks++
+	if e.Chain.Health().Healthy {
 		e.chainOutageTicks = 0
 	}
-	if e.proverOutageTicks++; e.condition.HasProver {
+	e.proverOutageTicks++
+	if e.condition.HasProver {
 		e.proverOutageTicks = 0
 	}
 }

@@ -95,7 +95,8 @@ func (c *committer) readLocation(readBlocks func(*store.Store) ([]store.Exported
 		return err
 	})
 	c.isReadingLocation = nil != c.storage.startRead(workpool.ClassColdHistory, "catch-up", 0, read.run, func(err error) {
-		if c.env.Metrics.recordColdRead(err); c.storage.id == storeID && !c.env.isClosed {
+		c.env.Metrics.recordColdRead(err)
+		if c.storage.id == storeID && !c.env.isClosed {
 			c.isReadingLocation = false
 			c.handleExpiredBlocks(first, blocks, err)
 		}
@@ -103,7 +104,8 @@ func (c *committer) readLocation(readBlocks func(*store.Store) ([]store.Exported
 }
 
 func (c *committer) handleExpiredBlocks(first block.Number, blocks []store.ExportedBlock, err error) {
-	if c.repairer.recordLocationResult(err); err != nil {
+	c.repairer.recordLocationResult(err)
+	if err != nil {
 		c.locationRetryTick = c.env.ticks + resendTicks
 		return
 	}

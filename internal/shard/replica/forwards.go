@@ -14,7 +14,7 @@ import (
 // maxSharedUpdates limits the updates of the replies that share a message.
 const maxSharedUpdates = 256
 
-func (t *tenure) handleForwardRequest(from string, request *wire.ForwardRequest) {
+func (t *leadership) handleForwardRequest(from string, request *wire.ForwardRequest) {
 	if request.GetIsRenewal() {
 		t.step(t.current, func(l *leader.Leader) { l.Renew(request.GetIncarnation(), request.GetId()) })
 		return
@@ -46,7 +46,7 @@ func decodeForwards(from string, request *wire.ForwardRequest) ([]*leader.Forwar
 
 // executeForwards runs the forwards of one request if this replica leads their epoch. Otherwise there is no reply, and the
 // router sends again when it sees the next epoch.
-func (t *tenure) executeForwards(forwards []*leader.Forward) {
+func (t *leadership) executeForwards(forwards []*leader.Forward) {
 	switch epoch, requested := t.env.getStatus().Epoch, forwards[0].Epoch; {
 	case requested == epoch && t.getLeader() != nil:
 		t.step(t.current, func(l *leader.Leader) { l.Execute(forwards...) })
@@ -59,7 +59,7 @@ func (t *tenure) executeForwards(forwards []*leader.Forward) {
 }
 
 // executeEarlyForwards also discards those of an epoch that this replica does not lead.
-func (t *tenure) executeEarlyForwards() {
+func (t *leadership) executeEarlyForwards() {
 	requests := t.earlyForwards
 	t.earlyForwards, t.earlyOperationCount = nil, 0
 	for _, forwards := range requests {
@@ -68,7 +68,7 @@ func (t *tenure) executeEarlyForwards() {
 }
 
 // sendReplies lets consecutive replies to one router share a message.
-func (t *tenure) sendReplies(replies []leader.Reply) {
+func (t *leadership) sendReplies(replies []leader.Reply) {
 	mayShare := chain.GetActiveVersion(t.env.view.Config) >= version.V5
 	for len(replies) > 0 {
 		first := &replies[0]

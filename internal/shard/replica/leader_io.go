@@ -14,8 +14,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 )
 
-// step calls the leader of expected, if that term is still the current one, and carries out the effects.
-func (t *tenure) step(expected *term, call func(*leader.Leader)) {
+// step calls the leader of expected, if that epoch is still the current one, and carries out the effects.
+func (t *leadership) step(expected *epochState, call func(*leader.Leader)) {
 	if expected == nil || expected != t.current || expected.leader == nil {
 		return
 	}
@@ -34,7 +34,7 @@ func (t *tenure) step(expected *term, call func(*leader.Leader)) {
 	t.completeHandover(expected)
 }
 
-func (t *tenure) updateConditions(l *leader.Leader) {
+func (t *leadership) updateConditions(l *leader.Leader) {
 	env, provers := t.env, t.env.Dispatcher.Status()
 	*l.Conditions() = leader.Conditions{
 		Now: env.Loop.Now(), MaxLag: env.Chain.GetMaxLag(), LedgerTime: env.Chain.LedgerTime(),
@@ -49,7 +49,7 @@ func (t *tenure) updateConditions(l *leader.Leader) {
 }
 
 // visitOrderedState implements leader.Options.VisitOrderedState.
-func (t *tenure) visitOrderedState(visit func(state.OrderedState)) {
+func (t *leadership) visitOrderedState(visit func(state.OrderedState)) {
 	applied := &t.storage.applied
 	if applied.Store == nil {
 		return
@@ -60,14 +60,14 @@ func (t *tenure) visitOrderedState(visit func(state.OrderedState)) {
 }
 
 // handleCaughtUp is called when the store has every ordered block.
-func (t *tenure) handleCaughtUp() {
+func (t *leadership) handleCaughtUp() {
 	if l := t.getLeader(); l != nil && l.AwaitsCaughtUpStore() {
 		t.step(t.current, (*leader.Leader).HandleCaughtUpStore)
 	}
 }
 
 // startWaits starts what the leader's operations wait for.
-func (t *tenure) startWaits(current *term, ready *leader.Ready) {
+func (t *leadership) startWaits(current *epochState, ready *leader.Ready) {
 	env := t.env
 	for _, read := range ready.Reads {
 		t.startInputRead(current, read)
@@ -89,7 +89,7 @@ func (t *tenure) startWaits(current *term, ready *leader.Ready) {
 }
 
 // advanceBlocks takes blocks through hashing, proving, replication and ordering.
-func (t *tenure) advanceBlocks(current *term, ready *leader.Ready) {
+func (t *leadership) advanceBlocks(current *epochState, ready *leader.Ready) {
 	env := t.env
 	if closed := ready.ToHash; closed != nil {
 		sealed := make([]*state.SealedBlock, len(closed))
@@ -127,7 +127,7 @@ func (t *tenure) advanceBlocks(current *term, ready *leader.Ready) {
 	}
 }
 
-func (t *tenure) copyBlock(current *term, next leader.Copy) {
+func (t *leadership) copyBlock(current *epochState, next leader.Copy) {
 	header := &next.Block.Header
 	cached := newSealedBlock(new(*header), next.Block.EncodedBody)
 	t.cache.add(cached)
@@ -143,7 +143,7 @@ func (t *tenure) copyBlock(current *term, next leader.Copy) {
 	}
 }
 
-func (t *tenure) handleBodySaved(from string, message *wire.BodySaved) {
+func (t *leadership) handleBodySaved(from string, message *wire.BodySaved) {
 	var hash block.Hash
 	copy(hash[:], message.GetHash())
 	t.step(t.current, func(l *leader.Leader) {
@@ -151,11 +151,11 @@ func (t *tenure) handleBodySaved(from string, message *wire.BodySaved) {
 	})
 }
 
-func (t *tenure) handleProof(result dispatcher.Result) {
+func (t *leadership) handleProof(result dispatcher.Result) {
 	t.step(t.current, func(l *leader.Leader) { l.HandleProof(result.FirstNumber, result.Hashes, result.Proof, result.Refusal) })
 }
 
-func (t *tenure) sealForProof(done func()) {
+func (t *leadership) sealForProof(done func()) {
 	if t.getLeader() == nil {
 		done()
 		return

@@ -26,7 +26,7 @@ func TestQueuesOfAStalledReplicaAreBounded(t *testing.T) {
 	scheduler.RunFor(time.Second)
 
 	// The scheduler does not run again, so no save completes.
-	c, r, held := &committer{env: env, storage: s}, &reader{env: env, storage: s}, &tenure{env: env}
+	c, r, held := &committer{env: env, storage: s}, &reader{env: env, storage: s}, &leadership{env: env}
 	for number := range block.Number(100_000) {
 		s.saveBody(block.Hash{byte(number), byte(number >> 8)}, new(block.Body).Encode(), func() {})
 		c.queueEntry(&block.Entry{Header: block.Header{Number: number + 1}})

@@ -159,7 +159,7 @@ func (l *lookupRequest) handleOutcomes(items []lookupItem, isCold bool) {
 		}
 	}
 	l.maybeReadLocation()
-	if len(unconfirmed) > 0 && l.reader.tenure.current != nil {
+	if len(unconfirmed) > 0 && l.reader.leadership.current != nil {
 		l.askLeader(unconfirmed)
 	}
 }
@@ -167,9 +167,9 @@ func (l *lookupRequest) handleOutcomes(items []lookupItem, isCold bool) {
 // askLeader starts a branch that answers items if this replica still leads once the chain's height is confirmed.
 func (l *lookupRequest) askLeader(items []lookupItem) {
 	l.branchCount++
-	r, current := l.reader, l.reader.tenure.current
+	r, current := l.reader, l.reader.leadership.current
 	r.confirmHeight(l.readRequest, func(err error) {
-		if err == nil && r.tenure.current == current && current.leader != nil {
+		if err == nil && r.leadership.current == current && current.leader != nil {
 			unordered := make([]receipt.Receipt, len(items))
 			for index := range items {
 				unordered[index] = current.leader.Describe(items[index].Lookup)

@@ -141,7 +141,7 @@ func (m *Metrics) recordFinalBlock(ordered *leader.Block, now time.Time) {
 
 func (r *Replica) updateGauges(summary leader.Summary) {
 	for index, gauge := range r.gauges {
-		if r.tenure.isLeading() {
+		if r.leadership.isLeading() {
 			gauge.Set(shardGauges[index].get(r.env, &summary))
 		} else {
 			gauge.Set(0)
@@ -168,7 +168,8 @@ func countStateOnlyCopies(env *environment, _ *leader.Summary) (count float64) {
 }
 
 func (m *Metrics) recordColdRead(err error) {
-	if m.coldReads.Inc(); errors.Is(err, store.ErrUnavailable) {
+	m.coldReads.Inc()
+	if errors.Is(err, store.ErrUnavailable) {
 		m.failedColdReads.Inc()
 	}
 }

@@ -18,9 +18,9 @@ import (
 
 // reader answers queries and lookups. Each waits for its height on the loop, and reads the disk off it.
 type reader struct {
-	env     *environment
-	storage *storage
-	tenure  *tenure
+	env        *environment
+	storage    *storage
+	leadership *leadership
 
 	// requests has those that wait for something, so that a cancellation finds them.
 	requests map[requestKey]*readRequest
@@ -172,7 +172,8 @@ func (r *reader) handleQueryRequest(from string, message *wire.QueryRequest) {
 		default:
 			read := func(source *store.Store) (storeErr error) {
 				view.Store = source
-				if answer, answerErr = query.Answer(view, height, message.GetQuery()); errors.Is(answerErr, store.ErrCorrupt) || errors.Is(answerErr, store.ErrUnavailable) {
+				answer, answerErr = query.Answer(view, height, message.GetQuery())
+				if errors.Is(answerErr, store.ErrCorrupt) || errors.Is(answerErr, store.ErrUnavailable) {
 					storeErr, answerErr = answerErr, nil
 				}
 				return storeErr

@@ -70,7 +70,8 @@ func (r *rebuilder) maybeStart() {
 	salvager := storage.salvager
 	storage.isChanging = true
 	env.Loop.Go(func() { installer, err = salvager.NewInstaller() }, func() {
-		if storage.isChanging = false; err != nil {
+		storage.isChanging = false
+		if err != nil {
 			r.postpone(err)
 		} else if !env.isClosed {
 			env.Logger.Warn("no peer can supply a copy; rebuilding the store from the intact blocks of all replicas", "number", storage.damageNumber)
@@ -105,7 +106,8 @@ func (r *rebuilder) finish() {
 	var err error
 	r.isFinishing = true
 	env.Loop.Go(func() { bodies, err = salvager.ReadBodiesAbove(tipNumber, status.IsExcluded) }, func() {
-		switch r.isFinishing = false; {
+		r.isFinishing = false
+		switch {
 		case env.isClosed || storage.id != storeID:
 		case err != nil:
 			r.abort(err)

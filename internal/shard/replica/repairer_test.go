@@ -39,7 +39,8 @@ func TestOnlyASourcesOwnFailureCountsAgainstIt(t *testing.T) {
 		if !r.isCopying() {
 			t.Fatalf("no copy started before %s", cause)
 		}
-		if scheduler.RunFor(time.Hour); r.isCopying() || r.failureCounts["source"] != expected {
+		scheduler.RunFor(time.Hour)
+		if r.isCopying() || r.failureCounts["source"] != expected {
 			t.Fatalf("after %s, isCopying is %t and failureCounts is %v, expected false and %d", cause, r.isCopying(), r.failureCounts, expected)
 		}
 	}

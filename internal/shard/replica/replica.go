@@ -84,20 +84,20 @@ type Options struct {
 
 // Replica is one node's copy of a shard. It connects the parts, and passes each event to those that it concerns.
 type Replica struct {
-	env       *environment
-	storage   *storage
-	cache     *blockCache
-	committer *committer
-	repairer  *repairer
-	history   *historyCopier
-	rebuilder *rebuilder
-	snapshots *snapshotInstaller
-	supplier  *supplier
-	reader    *reader
-	standby   *standby
-	tenure    *tenure
-	candidate *candidate
-	gauges    []prometheus.Gauge
+	env        *environment
+	storage    *storage
+	cache      *blockCache
+	committer  *committer
+	repairer   *repairer
+	history    *historyCopier
+	rebuilder  *rebuilder
+	snapshots  *snapshotInstaller
+	peerServer *peerServer
+	reader     *reader
+	standby    *standby
+	leadership *leadership
+	candidate  *candidate
+	gauges     []prometheus.Gauge
 }
 
 // NewReplica starts a replica at the state of snapshot, which must include the shard's inbox.
@@ -114,14 +114,14 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.history = newHistoryCopier(r.env, r.storage, r.repairer)
 	r.rebuilder = &rebuilder{env: r.env, storage: r.storage, repairer: r.repairer}
 	r.snapshots = &snapshotInstaller{env: r.env, storage: r.storage, repairer: r.repairer}
-	r.supplier = newSupplier(r.env, r.storage, r.cache)
+	r.peerServer = newPeerServer(r.env, r.storage, r.cache)
 	r.standby = &standby{env: r.env, storage: r.storage}
-	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
-	r.reader = &reader{env: r.env, storage: r.storage, tenure: r.tenure, requests: make(map[requestKey]*readRequest)}
-	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.tenure.releaseBlock, onCommitted: r.tenure.followBlock, onCaughtUp: r.handleCaughtUp}
-	r.candidate = &candidate{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, standby: r.standby, tenure: r.tenure}
+	r.leadership = &leadership{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
+	r.reader = &reader{env: r.env, storage: r.storage, leadership: r.leadership, requests: make(map[requestKey]*readRequest)}
+	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.leadership.releaseBlock, onCommitted: r.leadership.followBlock, onCaughtUp: r.handleCaughtUp}
+	r.candidate = &candidate{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, standby: r.standby, leadership: r.leadership}
 	r.standby.onIdle, r.storage.onSave = r.handleStandbyIdle, r.committer.advance
-	r.tenure.onChange = r.candidate.scheduleStep
+	r.leadership.onChange = r.candidate.scheduleStep
 	r.ApplyUpdate(&client.Update{Snapshot: snapshot, View: snapshot.View})
 	r.storage.open(func() error { return nil })
 	eventloop.Repeat(options.Loop, election.TickInterval, r.tick)
@@ -132,7 +132,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 func (r *Replica) Remove(done func()) {
 	env := r.env
 	env.isClosed = true
-	r.tenure.resign()
+	r.leadership.resign()
 	env.Monitor.Withdraw(env.Shard)
 	env.Metrics.removeShard(env.Shard)
 	r.reader.failWaiters(func(heightWaiter) bool { return true })
@@ -162,22 +162,22 @@ func (r *Replica) ApplyUpdate(update *client.Update) {
 	isNewEpoch := previous == nil || previous.Shards[r.env.Shard].Epoch != r.env.getStatus().Epoch
 	if isNewEpoch {
 		r.cache.removeObsolete()
-		r.tenure.enterEpoch()
+		r.leadership.enterEpoch()
 	}
 	if isNewEpoch || previous.Config.GetVersion() != r.env.view.Config.GetVersion() {
 		r.candidate.step()
 	}
 	r.committer.advance()
-	r.tenure.load()
+	r.leadership.load()
 }
 
 // HandleMessage handles a message from a node, which may be this one.
 func (r *Replica) HandleMessage(from string, message proto.Message) {
 	switch message := message.(type) {
 	case *wire.ForwardRequest:
-		r.tenure.handleForwardRequest(from, message)
+		r.leadership.handleForwardRequest(from, message)
 	case *wire.ForwardLossNotice:
-		r.tenure.handleForwardLossNotice()
+		r.leadership.handleForwardLossNotice()
 	case *wire.LookupRequest:
 		r.reader.handleLookupRequest(from, message)
 	case *wire.QueryRequest:
@@ -195,29 +195,29 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 	switch message := message.(type) {
 	case *wire.BlockBody:
 		r.committer.handleBlockBody(from, message)
-		r.tenure.load()
+		r.leadership.load()
 	case *wire.BodySaved:
-		r.tenure.handleBodySaved(from, message)
+		r.leadership.handleBodySaved(from, message)
 	case *wire.BodyRequest:
-		r.supplier.handleBodyRequest(from, message)
+		r.peerServer.handleBodyRequest(from, message)
 	case *wire.BodyProbe:
 		if message.GetIsReply() {
-			r.tenure.handleProbeReply(from, message)
+			r.leadership.handleProbeReply(from, message)
 			r.committer.bodies.handleProbeReply(message)
 			r.committer.advance()
 		} else {
-			r.supplier.handleBodyProbe(from, message)
+			r.peerServer.handleBodyProbe(from, message)
 		}
 	case *wire.BulkProbeRequest:
-		r.supplier.handleBulkProbeRequest(from, message)
+		r.peerServer.handleBulkProbeRequest(from, message)
 	case *wire.BulkProbe:
-		r.supplier.handleBulkProbe(from, message)
+		r.peerServer.handleBulkProbe(from, message)
 	case *wire.BulkProbeReply:
-		r.tenure.handleBulkProbeReply(from, message)
+		r.leadership.handleBulkProbeReply(from, message)
 	case *wire.AdoptedBlockRequest:
-		r.supplier.handleAdoptedBlockRequest(from, message)
+		r.peerServer.handleAdoptedBlockRequest(from, message)
 	case *wire.StoreChunkRequest:
-		r.supplier.handleChunkRequest(from, message)
+		r.peerServer.handleChunkRequest(from, message)
 	case *wire.BodyArchived:
 		r.repairer.archivedNumber = block.Number(message.GetNumber())
 	case *wire.StoreChunk:
@@ -230,11 +230,11 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 func (r *Replica) HandlePeerChange() { r.candidate.step() }
 
 // HandleProof handles the dispatcher's result for blocks of this shard.
-func (r *Replica) HandleProof(result dispatcher.Result) { r.tenure.handleProof(result) }
+func (r *Replica) HandleProof(result dispatcher.Result) { r.leadership.handleProof(result) }
 
 // SealOpenBlock seals ahead of the shard's turn, if the open block can join a proof that is about to start.
 // It calls done once the dispatcher has every sealed block, unless the epoch ends or another call comes first.
-func (r *Replica) SealOpenBlock(done func()) { r.tenure.sealForProof(done) }
+func (r *Replica) SealOpenBlock(done func()) { r.leadership.sealForProof(done) }
 
 // HasHeightWaiters reports whether a read waits for the next update of the chain.
 func (r *Replica) HasHeightWaiters() bool { return len(r.reader.waiters) > 0 }
@@ -242,7 +242,7 @@ func (r *Replica) HasHeightWaiters() bool { return len(r.reader.waiters) > 0 }
 // IsHandingOver reports whether the replica holds the shard's epoch and another one is about to take it.
 func (r *Replica) IsHandingOver() bool {
 	r.candidate.step()
-	return r.tenure.isHandingOver()
+	return r.leadership.isHandingOver()
 }
 
 func (r *Replica) handleStoreOpen() {
@@ -252,9 +252,9 @@ func (r *Replica) handleStoreOpen() {
 }
 
 func (r *Replica) handleStoreClose() {
-	r.tenure.resign()
+	r.leadership.resign()
 	r.standby.discard()
-	r.supplier.uploads.ReleaseAll()
+	r.peerServer.uploads.ReleaseAll()
 	r.committer.reset()
 	r.repairer.archivedNumber = 0
 	r.candidate.scheduleStep()
@@ -262,13 +262,13 @@ func (r *Replica) handleStoreClose() {
 
 func (r *Replica) handleCaughtUp() {
 	r.repairer.isFresh, r.repairer.isStoreNew = false, false
-	r.tenure.load()
-	r.tenure.handleCaughtUp()
+	r.leadership.load()
+	r.leadership.handleCaughtUp()
 	r.reader.releaseWaiters()
 }
 
 func (r *Replica) handleStandbyIdle() {
-	r.tenure.load()
+	r.leadership.load()
 	r.candidate.announceWarmth()
 }
 
@@ -293,7 +293,7 @@ func (r *Replica) tick() bool {
 	r.committer.advance()
 	r.tickRepairs()
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
-	r.tenure.tick()
+	r.leadership.tick()
 	summary := r.summarizeBacklog()
 	r.updateGauges(summary)
 	r.updatePublishedProblem(summary)

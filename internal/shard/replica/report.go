@@ -23,7 +23,7 @@ func (r *Replica) CreateReport() *wire.ReplicaReport {
 		Node: env.Name, Shard: uint32(env.Shard), State: r.describeState(), Problem: r.describeProblem(summary),
 		Epoch: uint64(status.Epoch), Number: uint64(r.storage.tip.Header.Number), AppliedHeight: uint64(r.storage.applied.Height),
 		InboxLag: status.InboxEnd - status.InboxCursor, ConfigVersion: summary.ConfigVersion,
-		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
+		Leading: r.leadership.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
 		ReachesLeader: leaderStatus != nil, LeaderProblem: leaderStatus.GetProblem(),
 	}
 	if current := r.storage.store; current != nil {
@@ -46,7 +46,7 @@ func (r *Replica) findLeaderStatus() *wire.ReplicaStatus {
 // updatePublishedProblem sets the problem that a leader's heartbeats carry.
 func (r *Replica) updatePublishedProblem(summary leader.Summary) {
 	r.candidate.problem = ""
-	if r.tenure.isLeading() {
+	if r.leadership.isLeading() {
 		// A heartbeat with invalid UTF-8 could not be encoded, and the text may quote an error.
 		r.candidate.problem = strings.ToValidUTF8(r.describeProblem(summary), "?")
 	}
@@ -62,11 +62,11 @@ func (r *Replica) CreateActivityReport() *wire.ReplicaReport {
 }
 
 func (r *Replica) summarizeBacklog() leader.Summary {
-	l := r.tenure.getLeader()
+	l := r.leadership.getLeader()
 	if l == nil {
 		return leader.Summary{ConfigVersion: r.env.view.Config.GetVersion()}
 	}
-	r.tenure.updateConditions(l)
+	r.leadership.updateConditions(l)
 	return l.Summarize()
 }
 
@@ -85,7 +85,7 @@ func (r *Replica) describeState() string {
 }
 
 func (r *Replica) describeProblem(summary leader.Summary) string {
-	env, current := r.env, r.tenure.current
+	env, current := r.env, r.leadership.current
 	switch {
 	case disk.IsResourceError(r.storage.damage):
 		return fmt.Sprintf("the store is closed, because the process lacks file descriptors or memory: %v", r.storage.damage)
@@ -94,8 +94,8 @@ func (r *Replica) describeProblem(summary leader.Summary) string {
 			r.storage.tip.Header.Number, r.storage.damageNumber, r.storage.damage)
 	case r.storage.damage != nil:
 		return fmt.Sprintf("the store is damaged and needs a peer's copy: %v", r.storage.damage)
-	case r.tenure.isHalted():
-		return fmt.Sprintf("halted, because its blocks keep being refused: %v", r.tenure.refusal.err)
+	case r.leadership.isHalted():
+		return fmt.Sprintf("halted, because its blocks keep being refused: %v", r.leadership.refusal.err)
 	case env.chainOutageTicks >= reportDelayTicks:
 		return "no ordering majority is reachable"
 	case env.ticks > reportDelayTicks/3 && !env.hasMajority(func(member *peers.Member) bool { return member.IsRecent && member.Status != nil }):

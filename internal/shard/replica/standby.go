@@ -125,7 +125,8 @@ func (r *replay) replayBlock(next queuedBlock) {
 		return
 	}
 	var sealed *state.SealedBlock
-	if r.builtNumber, r.failed = next.header.Number, next; next.isAdopted {
+	r.builtNumber, r.failed = next.header.Number, next
+	if next.isAdopted {
 		sealed, r.err = r.builder.AdoptBlock(next.header, next.body)
 		r.adopted = append(r.adopted, sealed)
 	} else {
@@ -138,7 +139,8 @@ func (s *standby) runJob(work func()) {
 	current := s.current
 	current.isRunning = true
 	s.env.Loop.Go(work, func() {
-		switch current.isRunning, current.isWarm = false, true; {
+		current.isRunning, current.isWarm = false, true
+		switch {
 		case s.current != current || s.env.isClosed:
 		case current.err != nil && !current.failed.isAdopted:
 			// An ordered block is proven, so the state is at fault.

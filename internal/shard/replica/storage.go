@@ -108,14 +108,16 @@ func (s *storage) openDirectory(directory string, prepare func() error, staged *
 			err = disk.WrapReadError(directory, err)
 		}
 	}, func() {
-		if s.id, s.isChanging = id, false; err != nil {
+		s.id, s.isChanging = id, false
+		if err != nil {
 			s.handleError(id, err)
 			return
 		}
 		if !s.isRebuilding {
 			s.damage, s.salvager = nil, nil
 		}
-		if s.store, s.tip = opened, opened.Tip(); !env.isClosed {
+		s.store, s.tip = opened, opened.Tip()
+		if !env.isClosed {
 			s.onOpen()
 		}
 	})

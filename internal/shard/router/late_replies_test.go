@@ -87,7 +87,8 @@ func TestMeterCountsEachAnswerFromItsArrival(t *testing.T) {
 		s.answerForward(index, 0, acceptedReceipt)
 	}
 	wasFull := s.Meter.IsFull(s.Loop.Now())
-	if s.Meter.StartRequest(s.Loop.Now(), 2); wasFull || !s.Meter.IsFull(s.Loop.Now()) {
+	s.Meter.StartRequest(s.Loop.Now(), 2)
+	if wasFull || !s.Meter.IsFull(s.Loop.Now()) {
 		t.Errorf("the window was full: %t, expected it to be full only with open operations", wasFull)
 	}
 }

@@ -66,7 +66,8 @@ func TestSlowLookupRepeatsNoWork(t *testing.T) {
 	}
 	var answers []receipt.Receipt
 	r.Lookup(lookups, query.Options{Timeout: 5 * time.Second}, func(receipts []receipt.Receipt) { answers = receipts })
-	if scheduler.RunFor(time.Minute); len(answers) != len(lookups) || network.requestCount != expectedRequestCount {
+	scheduler.RunFor(time.Minute)
+	if len(answers) != len(lookups) || network.requestCount != expectedRequestCount {
 		t.Errorf("%d requests gave %d receipts, expected %d and %d", network.requestCount, len(answers), expectedRequestCount, len(lookups))
 	}
 	for index, answer := range answers {

@@ -178,7 +178,8 @@ func (r *Router) startRead(options query.Options, current *read) {
 
 func (r *Router) tryNextReplica(current *read, now time.Time) {
 	if len(current.targets) == 0 {
-		if current.targets = r.listTargets(now); len(current.targets) == 0 {
+		current.targets = r.listTargets(now)
+		if len(current.targets) == 0 {
 			return
 		}
 		current.roundCount++

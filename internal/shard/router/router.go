@@ -220,7 +220,8 @@ func (r *Router) renewForward(sender string, id uint64) {
 // ApplyUpdate must be called with every update of the chain.
 func (r *Router) ApplyUpdate(update *client.Update) {
 	previous := r.status
-	if r.status = &update.View.Shards[r.Shard]; r.config != update.View.Config {
+	r.status = &update.View.Shards[r.Shard]
+	if r.config != update.View.Config {
 		r.config, r.targets = update.View.Config, nil
 	}
 	if r.status.Number != previous.Number {

@@ -24,7 +24,8 @@ func TestForwardIsNotResentWhileItsLeaderReportsIt(t *testing.T) {
 	reported, lost := r.submissions.all[0], r.submissions.all[1]
 	for _, isReporting := range []bool{true, false} {
 		for range 10 {
-			if scheduler.RunFor(100 * time.Millisecond); isReporting {
+			scheduler.RunFor(100 * time.Millisecond)
+			if isReporting {
 				r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[0], Updates: receipt.EncodeUpdates(nil)})
 			}
 			r.Tick(loop.Now())

@@ -38,11 +38,13 @@ func TestOpenCallEndsAsDroppedAtASeal(t *testing.T) {
 		r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Wait: wait, Timeout: time.Minute},
 			func(updates []receipt.Update) { last = updates[0] })
 		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 6}}})
-		if r.Tick(r.Loop.Now()); last.Last {
+		r.Tick(r.Loop.Now())
+		if last.Last {
 			t.Fatalf("wait %d: the call has ended with %v before the seal", wait, last.Status)
 		}
 		setSeal(r, new(wire.Seal))
-		if r.Tick(r.Loop.Now()); !last.Last || last.Status != receipt.StatusDropped || last.Epoch != 1 || len(network.ids) != 1 {
+		r.Tick(r.Loop.Now())
+		if !last.Last || last.Status != receipt.StatusDropped || last.Epoch != 1 || len(network.ids) != 1 {
 			t.Errorf("wait %d: the last update is %+v after %d forwards, expected a drop in epoch 1 and no resend", wait, last, len(network.ids))
 		}
 	}

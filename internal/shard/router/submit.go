@@ -77,7 +77,8 @@ func (r *Router) Submit(arrivalTime time.Time, operations []block.Operation, ind
 	if len(operations) != 1 {
 		current.slots = make([]slot, len(operations))
 	}
-	if *current.callerCount += len(operations); *current.callerCount > maxUnansweredOperations {
+	*current.callerCount += len(operations)
+	if *current.callerCount > maxUnansweredOperations {
 		r.OnOverload(len(operations))
 		r.abandonSubmission(current, receipt.RefusalOverloaded)
 		return
@@ -131,7 +132,8 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 			}
 		}
 	}
-	if r.flushUpdates(current); current.unansweredCount == 0 {
+	r.flushUpdates(current)
+	if current.unansweredCount == 0 {
 		return
 	}
 	id := r.allocateID()

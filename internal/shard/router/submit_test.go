@@ -131,7 +131,8 @@ func TestEndedCallIsNotForwarded(t *testing.T) {
 	var status receipt.Status
 	r.Submit(r.Loop.Now(), []block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx},
 		func(updates []receipt.Update) { status = updates[0].Status })
-	if r.tickSubmissions(loop.Now()); len(network.ids) != 0 || status != receipt.StatusRefused {
+	r.tickSubmissions(loop.Now())
+	if len(network.ids) != 0 || status != receipt.StatusRefused {
 		t.Errorf("got %d forwards and the status %v, expected none and a refusal", len(network.ids), status)
 	}
 }
@@ -150,7 +151,8 @@ func TestFenceHoldsAndEndsSubmissions(t *testing.T) {
 	requireAfterScan := func(forwardCount int, expected ...receipt.Status) {
 		t.Helper()
 		scheduler.RunFor(cancellationInterval)
-		if r.Tick(loop.Now()); len(network.ids) != forwardCount || !slices.Equal(statuses, expected) {
+		r.Tick(loop.Now())
+		if len(network.ids) != forwardCount || !slices.Equal(statuses, expected) {
 			t.Fatalf("got %d forwards and the statuses %v, expected %d and %v", len(network.ids), statuses, forwardCount, expected)
 		}
 	}

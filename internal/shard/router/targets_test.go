@@ -27,8 +27,11 @@ type queryNetwork struct {
 func (n *queryNetwork) Send(to string, message proto.Message) {
 	if _, isQuery := message.(*wire.QueryRequest); !isQuery {
 		n.cancelled = append(n.cancelled, to)
-	} else if n.recipients = append(n.recipients, to); to != n.silent {
-		n.router.Loop.Post(func() { n.router.HandleReply(to, &wire.QueryReply{Id: message.(*wire.QueryRequest).GetId()}) })
+	} else {
+		n.recipients = append(n.recipients, to)
+		if to != n.silent {
+			n.router.Loop.Post(func() { n.router.HandleReply(to, &wire.QueryReply{Id: message.(*wire.QueryRequest).GetId()}) })
+		}
 	}
 }
 
@@ -54,7 +57,8 @@ func TestReadsPreferTheirZoneAndAvoidASilentReplica(t *testing.T) {
 				t.Error(err)
 			}
 		})
-		if scheduler.RunFor(time.Second); !slices.Equal(network.recipients, expected) {
+		scheduler.RunFor(time.Second)
+		if !slices.Equal(network.recipients, expected) {
 			t.Errorf("the query went to %v, expected %v", network.recipients, expected)
 		}
 	}

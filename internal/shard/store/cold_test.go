@@ -128,7 +128,8 @@ func TestExportDoesNotDependOnReplica(t *testing.T) {
 
 func (f *fixture) measureDisk() (fileCount, size int) {
 	for _, path := range f.disk.ListFiles() {
-		if fileCount++; !strings.HasSuffix(path, manifestName) {
+		fileCount++
+		if !strings.HasSuffix(path, manifestName) {
 			size += len(f.readFile(path))
 		}
 	}
@@ -424,7 +425,8 @@ func TestMergeLeavesReserveFree(t *testing.T) {
 		}
 	}
 	f.store.options.FS = f.fs
-	if f.finishAndVerify(); !hasMerged() {
+	f.finishAndVerify()
+	if !hasMerged() {
 		t.Fatal("no merge followed once the disk had space")
 	}
 }

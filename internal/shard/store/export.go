@@ -199,7 +199,8 @@ func (c *entryConverter) convertHistoryEntry(entry *index.Entry) {
 	if entry.Key != firstBlockKey+c.firstNumber+uint64(len(c.heights)) {
 		return
 	}
-	if c.blockEntryCount++; c.blockEntryCount%blockEntryCount == 0 {
+	c.blockEntryCount++
+	if c.blockEntryCount%blockEntryCount == 0 {
 		c.heights = append(c.heights, entry.Values[0])
 	} else {
 		entry.Values[0] = 0 // The position of the body or the commit; see blockInfo.appendEntries.

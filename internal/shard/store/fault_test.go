@@ -17,7 +17,8 @@ import (
 // injectFault makes the write operation at faultIndex fail, or kill the process. isReached reports whether it has.
 func (f *fixture) injectFault(faultIndex int, shouldKill bool) (isReached func() bool) {
 	f.disk.BeforeWrite = func(errorfs.Op) error {
-		if faultIndex--; faultIndex != -1 {
+		faultIndex--
+		if faultIndex != -1 {
 			return nil
 		}
 		if shouldKill {

@@ -135,7 +135,8 @@ func (h *history) verifyStore(t *testing.T, s *Store) error {
 	err := s.FindRecords(h.keys, func(keyIndex int, record Record) { actual[keyIndex] = append(actual[keyIndex], record) })
 	for keyIndex, key := range h.keys {
 		isCommitted := func(record Record) bool { return record.Number <= tipNumber }
-		if v.compare("FindRecords", key, filterSlice(actual[keyIndex], isCommitted), filterSlice(h.records[key], isCommitted), err); err != nil {
+		v.compare("FindRecords", key, filterSlice(actual[keyIndex], isCommitted), filterSlice(h.records[key], isCommitted), err)
+		if err != nil {
 			break
 		}
 	}

@@ -66,7 +66,8 @@ func (i *Installer) Append(name string, data []byte) error {
 
 func (i *Installer) closeFile() error {
 	file := i.file
-	if i.file = nil; file == nil {
+	i.file = nil
+	if file == nil {
 		return nil
 	}
 	return errors.Join(file.Sync(), file.Close())

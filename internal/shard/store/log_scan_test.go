@@ -78,7 +78,8 @@ func TestFlushIsBehindOnlyWhileTheNextOneIsDue(t *testing.T) {
 	if !f.store.IsFlushBehind() {
 		t.Errorf("the flush is not behind after %d blocks without a pause", len(f.blocks))
 	}
-	if f.scheduler.RunFor(time.Minute); f.store.IsFlushBehind() {
+	f.scheduler.RunFor(time.Minute)
+	if f.store.IsFlushBehind() {
 		t.Error("the flush is still behind after a minute")
 	}
 }

@@ -23,7 +23,8 @@ func (s *Store) newPacer(isBehind func() bool) index.Pace {
 	loop, ctx := s.options.Loop, s.jobs.ctx
 	pageCount, workStart := 0, loop.Now()
 	return func() error {
-		if pageCount++; pageCount%pacerCheckPages != 1 {
+		pageCount++
+		if pageCount%pacerCheckPages != 1 {
 			return nil
 		}
 		if workTime := loop.Now().Sub(workStart); workTime >= pacerWorkTime {

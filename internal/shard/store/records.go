@@ -174,7 +174,8 @@ func (s *Store) prefetchRecords(fingerprints []uint64) {
 			return nil
 		}
 		return s.trees[idTree].FindEntries(fingerprints, func(keyIndex int, entry index.Entry) bool {
-			if counts[keyIndex]++; entry.Number <= uint64(cold.Number) {
+			counts[keyIndex]++
+			if entry.Number <= uint64(cold.Number) {
 				entries = append(entries, entry)
 			}
 			return counts[keyIndex] < maxPrefetchedRecords

@@ -95,7 +95,8 @@ func (h *refundHistory) openStore(t *testing.T, legacyCount int) *fixture {
 			}
 			entries = append(entries, credits...)
 		}
-		if tree.AddEntries(entries); position < legacyCount || position%3 == 0 {
+		tree.AddEntries(entries)
+		if position < legacyCount || position%3 == 0 {
 			tree.FreezeMemtable()
 			edit, err := tree.FlushMemtable(new([]index.Entry))
 			requireNoError(t, err)

@@ -39,7 +39,8 @@ type spaceGuard struct {
 }
 
 func (g *spaceGuard) checkPage() error {
-	if g.pageCount++; g.pageCount%spaceCheckPages == 1 {
+	g.pageCount++
+	if g.pageCount%spaceCheckPages == 1 {
 		if err := CheckSpace(g.options.FS, g.options.Directory, 0); err != nil {
 			return err
 		}

@@ -22,7 +22,8 @@ func TestMemoryErrorAtEveryReadOfOpenIsNotCorruption(t *testing.T) {
 		f.crashProcess(false)
 		f.fs = errorfs.Wrap(f.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
-				if readCount++; readCount == faultNumber {
+				readCount++
+				if readCount == faultNumber {
 					return syscall.ENOMEM
 				}
 			}

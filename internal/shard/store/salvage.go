@@ -152,7 +152,8 @@ func (s *Salvager) listSegments() error {
 // readSegment returns as much of a segment as is readable, and sets its hasReadError.
 func (s *Salvager) readSegment(segment *salvagedSegment) ([]byte, error) {
 	data, err := disk.ReadFrom(s.options.FS, segment.path, 0)
-	if segment.hasReadError = errors.Is(err, ErrCorrupt); segment.hasReadError {
+	segment.hasReadError = errors.Is(err, ErrCorrupt)
+	if segment.hasReadError {
 		err = nil
 		for offset := 0; offset < len(data) && !disk.IsResourceError(err); offset += salvagePageBytes {
 			// The records of a page that fails have invalid checksums.
@@ -226,7 +227,8 @@ func iterateIntactRecords(data []byte, seed uint64, segment uint32) iter.Seq[int
 				offset, record.followsInvalidData = offset+1, true
 				continue
 			}
-			if offset += recordHeaderBytes + len(record.payload); !yield(record) {
+			offset += recordHeaderBytes + len(record.payload)
+			if !yield(record) {
 				return
 			}
 		}

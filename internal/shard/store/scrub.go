@@ -51,7 +51,8 @@ func (s *scrubber) scheduleStep() {
 
 // runStep returns only damage. Any other error, such as a lack of file descriptors, must not stop the process.
 func (s *scrubber) runStep() (err error) {
-	if s.stepBytes = 0; len(s.remaining) == 0 {
+	s.stepBytes = 0
+	if len(s.remaining) == 0 {
 		err = s.startPass()
 	} else {
 		err = s.verifyNextRange()

@@ -86,7 +86,8 @@ func TestScrubKeepsItsRateAndStopsAtClose(t *testing.T) {
 	const stepCount, maxReadsPerStep = 200, 2
 	f, readCount := newScrubFixture(t, newHistory(t, 1, 20, 6), time.Second), 0
 	f.beforeRead = func() error {
-		if readCount++; readCount%10 == 0 {
+		readCount++
+		if readCount%10 == 0 {
 			return syscall.EMFILE
 		}
 		return nil
@@ -98,7 +99,8 @@ func TestScrubKeepsItsRateAndStopsAtClose(t *testing.T) {
 	}
 	f.waitFor(f.store.Close)
 	readCount = 0
-	if f.scheduler.RunFor(time.Minute); readCount != 0 {
+	f.scheduler.RunFor(time.Minute)
+	if readCount != 0 {
 		t.Errorf("the scrubber made %d reads after Close", readCount)
 	}
 }
@@ -125,7 +127,8 @@ func TestVerificationInStepsCoversWholeFiles(t *testing.T) {
 		requireNoError(t, verify())
 		for offset := 0; offset+damageBytes <= len(data); offset += damageBytes {
 			flipBits := func() { data[offset], data[offset+damageBytes-1] = data[offset]^1, data[offset+damageBytes-1]^1 }
-			if flipBits(); !errors.Is(verify(), disk.ErrCorrupt) {
+			flipBits()
+			if !errors.Is(verify(), disk.ErrCorrupt) {
 				t.Fatalf("damage at offset %d of %s, which has %d bytes, is not detected", offset, file.Name, len(data))
 			}
 			flipBits()

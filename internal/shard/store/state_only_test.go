@@ -72,14 +72,18 @@ func (f *fixture) verifyStateOnlyStore() (answeredCount int) {
 		var actual []Record
 		expected := filterSlice(f.records[key], func(record Record) bool { return record.Number <= tipNumber })
 		isCandidate := []bool{false}
-		if f.store.MarkCandidates([]block.Key{key}, 0, isCandidate); !isCandidate[0] && len(expected) > 0 {
+		f.store.MarkCandidates([]block.Key{key}, 0, isCandidate)
+		if !isCandidate[0] && len(expected) > 0 {
 			f.t.Fatalf("key %v is no candidate, but has the records %+v", key, expected)
 		}
 		err := f.store.FindRecords([]block.Key{key}, func(_ int, record Record) { actual = append(actual, record) })
 		if err != nil {
 			requireError(f.t, err, ErrUnavailable)
-		} else if answeredCount++; !reflect.DeepEqual(actual, expected) {
-			f.t.Fatalf("FindRecords(%v) = %+v, expected %+v", key, actual, expected)
+		} else {
+			answeredCount++
+			if !reflect.DeepEqual(actual, expected) {
+				f.t.Fatalf("FindRecords(%v) = %+v, expected %+v", key, actual, expected)
+			}
 		}
 	}
 	return answeredCount
@@ -136,7 +140,8 @@ func TestIDsDatedInTheFutureMakeOnlyTheirOwnMomentsUnavailable(t *testing.T) {
 		for _, key := range keys {
 			_, err := copied.FindOperation(key)
 			requireError(t, err, ErrUnavailable)
-			if copied.MarkCandidates([]block.Key{key}, 0, isCandidate); !isCandidate[0] {
+			copied.MarkCandidates([]block.Key{key}, 0, isCandidate)
+			if !isCandidate[0] {
 				t.Fatalf("the stored key %v is no candidate", key)
 			}
 		}

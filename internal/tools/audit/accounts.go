@@ -76,7 +76,8 @@ func (a *auditor) compareBalances(ctx context.Context) error {
 	return a.visitAccounts(ctx, "Comparing balances", a.height, func(shard block.ShardID, index uint64, served *client.Account) error {
 		replayed, id := a.shards[shard].builder.GetAccount(index), a.shards[shard].builder.State().GetAccountID(index)
 		expected := describeAccount(id, a.height, replayed, incoming[id], projections[shard].GetExcess(id))
-		if expected.Generation, expected.Asset = served.Generation, served.Asset; *served != expected {
+		expected.Generation, expected.Asset = served.Generation, served.Asset
+		if *served != expected {
 			return fmt.Errorf("the cluster serves account %+v, but the blocks give %+v", *served, expected)
 		}
 		return nil

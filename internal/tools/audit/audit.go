@@ -128,7 +128,8 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 	if a.genesis, err = evidence.DecodeGenesis(chainInfo.GetGenesis()); err != nil {
 		return nil, err
 	}
-	if a.chainID = chain.ComputeChainID(a.genesis); a.chainID.String() != chainInfo.GetChainId() {
+	a.chainID = chain.ComputeChainID(a.genesis)
+	if a.chainID.String() != chainInfo.GetChainId() {
 		return nil, fmt.Errorf("the genesis has chain ID %s, expected %s", a.chainID, chainInfo.GetChainId())
 	}
 	a.chain.hash, a.delivery = a.chainID, newDeliveryChecker(a.genesis)

@@ -59,7 +59,8 @@ func (a *auditor) checkBatch(ctx context.Context, rawBlocks []*pollardv1.RawBloc
 	}
 	err := runInParallel(ctx, len(a.shards), nil, func(shard int) error {
 		for _, ordered := range shardBlocks[shard] {
-			if ordered.err = a.shards[shard].checkBlock(ordered); ordered.err != nil {
+			ordered.err = a.shards[shard].checkBlock(ordered)
+			if ordered.err != nil {
 				break
 			}
 		}

@@ -39,7 +39,8 @@ func TestDownloadRepeatsARateLimitedPageWithoutConcurrentCalls(t *testing.T) {
 		for batch, err := range IterateBlocks(t.Context(), &rateLimitedSource{refusedHeight: refusedHeight}, 1, lastHeight) {
 			lastErr = err
 			for _, raw := range batch {
-				if blockCount++; string(raw.GetBody()) != fmt.Sprint(blockCount) {
+				blockCount++
+				if string(raw.GetBody()) != fmt.Sprint(blockCount) {
 					t.Fatalf("block %d has the body %q", blockCount, raw.GetBody())
 				}
 			}

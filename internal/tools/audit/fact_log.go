@@ -60,7 +60,8 @@ func (l *factLog) appendFact(f *fact) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.factCount++
-	if p.buffer = f.appendEncoding(p.buffer); len(p.buffer) < l.chunkBytes {
+	p.buffer = f.appendEncoding(p.buffer)
+	if len(p.buffer) < l.chunkBytes {
 		return
 	}
 	size := int64(len(p.buffer))
@@ -117,7 +118,8 @@ func (g factGroup) scanFacts(visit func(*fact) error) error {
 func (g factGroup) scanChunk(data []byte, visit func(*fact) error) error {
 	var f fact
 	for reader := codec.NewReader(data); reader.Offset() < len(data); {
-		if f.decode(reader); reader.Err() != nil {
+		f.decode(reader)
+		if reader.Err() != nil {
 			return fmt.Errorf("temporary file: %w", reader.Err())
 		}
 		if g.count == 1 || maphash.Comparable(g.log.seed, f.key)/partitionCount%g.count == g.index {

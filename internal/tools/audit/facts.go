@@ -165,7 +165,8 @@ func checkFactGroup(group factGroup, hasBase bool) error {
 	err := group.scanFacts(func(f *fact) error {
 		switch key, usedCount := (scopedKey{f.key, f.scope}), len(usedKeys); f.kind {
 		case factKeyUse:
-			if usedKeys[key] = struct{}{}; len(usedKeys) == usedCount {
+			usedKeys[key] = struct{}{}
+			if len(usedKeys) == usedCount {
 				return fmt.Errorf("ID %s from %d is used by two operations", f.key.ID, f.key.From)
 			}
 		case factRefund, factLegacyRefund:

@@ -72,7 +72,8 @@ func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {
 			s.proverKeys = append(s.proverKeys, key)
 		}
 	}
-	if s.runWeight += ordered.entry.Header.Weight; s.runWeight > block.MaxWeight {
+	s.runWeight += ordered.entry.Header.Weight
+	if s.runWeight > block.MaxWeight {
 		return fmt.Errorf("the proof covers a weight of %d, above its capacity of %d", s.runWeight, block.MaxWeight)
 	}
 	if err := s.run.CheckCoverage(ordered.entry.Header.Hash()); err != nil {

@@ -264,11 +264,13 @@ func (r *run) copyBlocks(ctx context.Context, lastHeight block.Height) error {
 		if err != nil {
 			return err
 		}
-		if blocks, size = append(blocks, raw), size+proto.Size(raw); size < r.chunkBytes && next.Height+block.Height(len(blocks)) < lastHeight {
+		blocks, size = append(blocks, raw), size+proto.Size(raw)
+		if size < r.chunkBytes && next.Height+block.Height(len(blocks)) < lastHeight {
 			continue
 		}
 		err = r.writer.AppendBlocks(ctx, blocks)
-		if chunkCount++; err == nil && chunkCount%r.manifestChunks == 0 && next.Height < lastHeight {
+		chunkCount++
+		if err == nil && chunkCount%r.manifestChunks == 0 && next.Height < lastHeight {
 			err = r.writer.Commit(ctx)
 		}
 		if err != nil {

@@ -147,7 +147,8 @@ func TestInterruptedBackupIsValidAndResumes(t *testing.T) {
 		failing := objects.Connect()
 		failing.Hook = func(operation objectstoretest.Operation, name string) error {
 			if operation == objectstoretest.BeforeWrite {
-				if writeCount++; writeCount > writeLimit {
+				writeCount++
+				if writeCount > writeLimit {
 					return errors.New("injected failure")
 				} else if strings.HasPrefix(name, "manifests/numbered") {
 					manifestCount++

@@ -32,7 +32,8 @@ func TestBackupWaitsUntilTheNodesContinueAnEarlierGeneration(t *testing.T) {
 		requireNoError(t, err)
 	}
 	result, err = Write(t.Context(), options)
-	if requireNoError(t, err); result.GetGeneration() != 7 {
+	requireNoError(t, err)
+	if result.GetGeneration() != 7 {
 		t.Errorf("the backup has generation %d, expected 7", result.GetGeneration())
 	}
 }
@@ -46,7 +47,8 @@ func TestBackupSeesTheUploadThatFollowsAnEarlierGenerationsBackup(t *testing.T) 
 	_, err = earlier.HandOver(t.Context(), location.RestoredCluster{Generation: 7, Predecessors: []block.Generation{0}, Height: earlier.Height})
 	requireNoError(t, err)
 	head, err := r.waitForUpload(t.Context(), earlier.Height)
-	if requireNoError(t, err); head.GetGeneration() != 7 {
+	requireNoError(t, err)
+	if head.GetGeneration() != 7 {
 		t.Errorf("the head has generation %d, expected 7", head.GetGeneration())
 	}
 }

@@ -29,7 +29,8 @@ func (c *rotatingClient) Call(ctx context.Context, request func(context.Context,
 	for {
 		server := connect.NewServer()
 		pollardv1connect.RegisterLedgerServiceHandler(server, c.fakeCluster)
-		if c.attemptCount++; c.hasTable[c.attemptCount%len(c.hasTable)] {
+		c.attemptCount++
+		if c.hasTable[c.attemptCount%len(c.hasTable)] {
 			pollardv1connect.RegisterBackupServiceHandler(server, c.fakeCluster)
 		} else {
 			pollardv1connect.RegisterBackupServiceHandler(server, nodeWithoutTable{c.fakeCluster})

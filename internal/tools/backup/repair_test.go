@@ -110,7 +110,8 @@ func TestRepairKeepsTheBlocksOfAConcurrentUpload(t *testing.T) {
 	}
 	_, err = cluster.repairBackup(t, client, 0)
 	requireNoError(t, err)
-	if cluster.requireComplete(t, objects); raceCount != 2 {
+	cluster.requireComplete(t, objects)
+	if raceCount != 2 {
 		t.Errorf("the repair has lost %d races, expected 2", raceCount)
 	}
 }

@@ -99,7 +99,8 @@ func (r *run) newReferenceReader(ctx context.Context) func(part int) ([]byte, er
 		if err != nil || len(response.GetData()) > 0 {
 			return data, err
 		}
-		if r.tableRefusalCount++; part == 0 && r.tableRefusalCount >= maxTableRefusals {
+		r.tableRefusalCount++
+		if part == 0 && r.tableRefusalCount >= maxTableRefusals {
 			return nil, nil
 		}
 		return nil, connect.NewError(connect.CodeUnavailable, "this node lacks the table of imported references")

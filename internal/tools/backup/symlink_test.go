@@ -21,7 +21,8 @@ func TestBackupThroughASymbolicLinkLeavesTheHistoryLocationAlone(t *testing.T) {
 		requireNoError(t, err)
 		cluster.history = &pollardv1.HistorySettings{Location: directory}
 		head, err := location.Open(t.Context(), objects)
-		if requireNoError(t, err); head.Location != directory {
+		requireNoError(t, err)
+		if head.Location != directory {
 			t.Errorf("after a backup to %s, the manifest names %s, expected %s", path, head.Location, directory)
 		}
 	}

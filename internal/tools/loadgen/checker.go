@@ -24,7 +24,8 @@ type outcome struct {
 }
 
 func (c *checker) reportWrong(format string, arguments ...any) {
-	if c.results.WrongCount++; len(c.results.WrongExamples) < maxWrongExamples {
+	c.results.WrongCount++
+	if len(c.results.WrongExamples) < maxWrongExamples {
 		c.results.WrongExamples = append(c.results.WrongExamples, fmt.Sprintf(format, arguments...))
 	}
 }

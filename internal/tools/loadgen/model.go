@@ -120,7 +120,8 @@ func (m *model) applyFinal(final *payment) {
 func (m *model) changeHeld(account uint64, change int64) {
 	if modelled := m.findAccount(account); modelled != nil {
 		modelled.headroom -= change
-		if m.held[account] += change; m.held[account] == 0 {
+		m.held[account] += change
+		if m.held[account] == 0 {
 			delete(m.held, account)
 		}
 	}
@@ -217,7 +218,8 @@ func (m *model) scanAccounts(ctx context.Context, ledger *client.Client, progres
 				return nil
 			})
 		}
-		if accountCount += int64(len(shardIDs)); time.Since(reportedAt) >= time.Second {
+		accountCount += int64(len(shardIDs))
+		if time.Since(reportedAt) >= time.Second {
 			fmt.Fprintf(progress, "read %d balances of %d of %d shards\n", accountCount, shard+1, shardCount)
 			reportedAt = time.Now()
 		}

@@ -76,7 +76,8 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, callSize int, prepare f
 			for reads := range slices.Chunk(r.drawReads(due, callSize, prepare), callSize) {
 				execute(reads)
 			}
-			if due = due[:0]; isEnd || !pacer.waitUntil(offset) {
+			due = due[:0]
+			if isEnd || !pacer.waitUntil(offset) {
 				return
 			}
 		}

@@ -44,7 +44,8 @@ func runToReport(t *testing.T, options Options) *Report {
 func alterOneAttempt(alter func(*fakeledger.Cluster, *pollardv1.Transfer) answers) fakeledger.Hooks {
 	attemptCount := 0
 	return fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-		if attemptCount++; attemptCount == 100 {
+		attemptCount++
+		if attemptCount == 100 {
 			return alter(c, transfer)
 		}
 		return fakeledger.Accept(c.Execute(transfer))

@@ -42,7 +42,8 @@ func answerAttempts(scripted ...*pollardv1.Receipt) fakeledger.Hooks {
 			return answers{c.Execute(transfer)}
 		}
 		answer := scripted[0]
-		if scripted = scripted[1:]; answer == nil {
+		scripted = scripted[1:]
+		if answer == nil {
 			c.Execute(transfer)
 		}
 		return answers{answer}

@@ -105,7 +105,8 @@ func (s *submitter) submitPayments(payments []payment) {
 	}
 	s.calls.Add(1)
 	s.caller.submitBatch(b, func(updates []client.Update) {
-		if s.recorder.recordUpdates(b, updates); b.openCount == 0 {
+		s.recorder.recordUpdates(b, updates)
+		if b.openCount == 0 {
 			s.calls.Done()
 		}
 	})

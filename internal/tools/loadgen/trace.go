@@ -65,7 +65,8 @@ func parsePayment(reader *csvinput.Reader, space *accountSpace) (next payment, e
 	}
 	next.offset = time.Duration(math.Round(milliseconds * float64(time.Millisecond)))
 	var isUUID bool
-	if next.id, isUUID = syntax.ParseUUID(reader.GetField(columnID)); !isUUID {
+	next.id, isUUID = syntax.ParseUUID(reader.GetField(columnID))
+	if !isUUID {
 		return next, reader.Errorf(columnID, "is not a UUID")
 	}
 	if next.from, err = parseAccount(reader, columnFrom, space); err != nil {

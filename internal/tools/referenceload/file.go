@@ -46,7 +46,8 @@ func readRows(source io.Reader) (rows []row, _ error) {
 	for reader.Next() {
 		text, textErr := reader.ParseIdentifier(referenceColumn)
 		account, accountErr := reader.ParseUint(idColumn)
-		switch text = csvoutput.UnescapeFormula(text); {
+		text = csvoutput.UnescapeFormula(text)
+		switch {
 		case textErr != nil || accountErr != nil:
 			return nil, cmp.Or(textErr, accountErr)
 		case text == "" || len(text) > block.MaxShortReferenceBytes:

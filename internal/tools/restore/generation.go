@@ -66,7 +66,8 @@ func (r *restorer) describeCluster() location.RestoredCluster {
 func (r *restorer) startGeneration(generation block.Generation) {
 	next := r.genesis.GetConfig()
 	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
-	if next.Assets = r.settings.ListAssets(); r.state.Config.GetVersion() > r.settings.ConfigVersion {
+	next.Assets = r.settings.ListAssets()
+	if r.state.Config.GetVersion() > r.settings.ConfigVersion {
 		next.Assets = r.state.Config.GetAssets()
 	}
 	r.state.NameLostAssets(next)

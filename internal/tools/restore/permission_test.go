@@ -177,7 +177,8 @@ func TestSeparateLocationsNeverIssueOneGeneration(t *testing.T) {
 		r := newRestorer(t, newLocation(t, nil), Options{ReplacedGeneration: new(last)}, new([]string))
 		cryptotest.SetGlobalRandom(t, 1) // The random draw does not separate them.
 		claim, err := r.beginSuccession(t.Context())
-		if requireNoError(t, err); claim.generation <= last {
+		requireNoError(t, err)
+		if claim.generation <= last {
 			t.Fatalf("generation %d follows generation %d", claim.generation, last)
 		}
 		last = claim.generation

@@ -142,7 +142,8 @@ func (r *restorer) claimSealedLocations(ctx context.Context) error {
 		if errors.Is(err, location.ErrConflict) {
 			return newLostRaceError(objects)
 		}
-		if r.claim.hasWrittenSealedLocation = true; err != nil {
+		r.claim.hasWrittenSealedLocation = true
+		if err != nil {
 			r.warnOfUninformedLocation(objects.String(), err)
 		}
 	}

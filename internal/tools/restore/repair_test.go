@@ -42,7 +42,8 @@ func TestRepairWritesStatesAndIndexTablesAgain(t *testing.T) {
 	for _, damaged := range [][]string{derived, complete.ListNames("shards/0001/state-"), complete.ListNames("shards/0002/history-")[1:2]} {
 		objects := complete.Copy("memory")
 		for index, name := range damaged {
-			if objects.DeleteObject(name); index%2 == 0 {
+			objects.DeleteObject(name)
+			if index%2 == 0 {
 				requireNoError(t, objects.WriteObject(t.Context(), name, []byte("damage")))
 			}
 		}

@@ -120,7 +120,8 @@ func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History,
 	group.Go(func() error {
 		for next := range queue {
 			height := r.state.Height + 1
-			if <-next.done; next.err == nil {
+			<-next.done
+			if next.err == nil {
 				_, writeErr := protodelim.MarshalTo(records, next.Record)
 				next.err = cmp.Or(next.Replay(r.state), writeErr)
 			}

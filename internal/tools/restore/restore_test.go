@@ -272,7 +272,8 @@ func TestRestoreThatFailsWhileWritingTheClusterFencesNothing(t *testing.T) {
 		}
 	}})
 	head, err = location.Open(t.Context(), objects)
-	if requireNoError(t, err); !errors.Is(restoreErr, context.Canceled) || *head.Owner != 0 {
+	requireNoError(t, err)
+	if !errors.Is(restoreErr, context.Canceled) || *head.Owner != 0 {
 		t.Errorf("the restore has the error %v and the location the owner %d, expected a cancellation and 0", restoreErr, *head.Owner)
 	}
 }
@@ -323,7 +324,8 @@ func TestHeightsOfAGenerationWithoutBlocksAreKeptInANewLocation(t *testing.T) {
 	requireNoError(t, writer.Commit(t.Context()))
 	var view chain.View
 	view.Config, _, err = restoreConfig(t, objects, Options{})
-	if requireNoError(t, err); !view.SharesHeight(3, head.Height) || view.SharesHeight(3, head.Height+1) {
+	requireNoError(t, err)
+	if !view.SharesHeight(3, head.Height) || view.SharesHeight(3, head.Height+1) {
 		t.Errorf("the generations are %v, expected generation 3 to share the heights up to %d", view.Config.GetGenerations(), head.Height)
 	}
 }

@@ -54,7 +54,8 @@ func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySn
 func (r *restorer) continueHistory(verifiedNumber uint64) {
 	head, config := r.Head, r.genesis.GetConfig()
 	history := &wire.HistoryConfig{Location: head.Objects().String(), RetentionMicros: uint64(cmp.Or(r.settings.LocalRetention, head.Settings.LocalRetention).Microseconds())}
-	if config.History = history; r.snapshot == nil {
+	config.History = history
+	if r.snapshot == nil {
 		return
 	}
 	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = verifiedNumber, uint64(r.Height), r.snapshot

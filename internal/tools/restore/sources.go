@@ -21,7 +21,8 @@ func (r *restorer) openSources(ctx context.Context) (err error) {
 		defer warnMutex.Unlock()
 		warn(warning)
 	}
-	if r.heightLimit = r.Height; r.HeightRule == NewestHeight {
+	r.heightLimit = r.Height
+	if r.HeightRule == NewestHeight {
 		r.heightLimit = math.MaxUint64
 	}
 	r.Directories = cmp.Or(r.Directories, new(survivors.Directories))

@@ -144,12 +144,14 @@ func (s *succession) handOver(ctx context.Context, restored location.RestoredClu
 	for attempt := 1; ; attempt++ {
 		_, err := s.head.HandOver(writeContext, restored)
 		if errors.Is(err, location.ErrConflict) {
-			if s.state = successionPending; s.head.ContinuesSharedPrefix() {
+			s.state = successionPending
+			if s.head.ContinuesSharedPrefix() {
 				return s.newLiveError()
 			}
 			return newLostRaceError(s.head.Objects())
 		}
-		if s.state = successionAttempted; err == nil || attempt == maxHandOverAttempts || writeContext.Err() != nil {
+		s.state = successionAttempted
+		if err == nil || attempt == maxHandOverAttempts || writeContext.Err() != nil {
 			return s.explainWriteError(err)
 		}
 		time.Sleep(pollInterval << attempt)

@@ -19,7 +19,8 @@ func TestRestoreThatLosesItsLastResponseSucceeds(t *testing.T) {
 	objects, manifestCount := newLocation(t, new(block.Generation)), 0
 	objects.Hook = func(operation objectstoretest.Operation, name string) error {
 		if operation == objectstoretest.AfterWrite && strings.Contains(name, "manifests/") {
-			if manifestCount++; manifestCount >= 2 {
+			manifestCount++
+			if manifestCount >= 2 {
 				return errors.New("injected failure")
 			}
 		}
@@ -28,7 +29,8 @@ func TestRestoreThatLosesItsLastResponseSucceeds(t *testing.T) {
 	config, _, err := restoreConfig(t, objects, Options{Generation: 7})
 	requireNoError(t, err)
 	head, err := location.Open(t.Context(), objects)
-	if requireNoError(t, err); *head.Owner != 7 || head.Number != config.GetHistory().GetVerifiedManifest() {
+	requireNoError(t, err)
+	if *head.Owner != 7 || head.Number != config.GetHistory().GetVerifiedManifest() {
 		t.Errorf("manifest %d has owner %d, expected owner 7 and the history %v", head.Number, *head.Owner, config.GetHistory())
 	}
 }

@@ -57,7 +57,8 @@ func (h *History) ReadBlocks(ctx context.Context, last block.Height) iter.Seq2[*
 		config, height := h.Base.Config, h.Base.Height
 		var unprovenConfig *wire.Config
 		for raw, err := range h.scanBlocks(ctx, height+1, last) {
-			if height++; err == nil && len(raw.GetConfig()) > 0 {
+			height++
+			if err == nil && len(raw.GetConfig()) > 0 {
 				config = new(wire.Config)
 				err = proto.Unmarshal(raw.GetConfig(), config)
 			}
@@ -103,7 +104,8 @@ func (h *History) scanBlocks(ctx context.Context, first, last block.Height) iter
 						damage, end = err, min(last, h.findDamageEnd(ctx, next))
 						break
 					}
-					if next++; !yield(raw, err) || err != nil {
+					next++
+					if !yield(raw, err) || err != nil {
 						return
 					}
 				}

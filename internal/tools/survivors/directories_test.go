@@ -72,7 +72,8 @@ func TestClusterDirectoryStandsForItsDataDirectories(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	requireNoError(t, os.Symlink(r.GetDataDirectory("node-1"), link))
 	result := r.restoreNewest(r.Directory, link)
-	if result.requireChain(t, r.chain.Blocks); !strings.Contains(result.warnings, "owner is unknown") {
+	result.requireChain(t, r.chain.Blocks)
+	if !strings.Contains(result.warnings, "owner is unknown") {
 		t.Errorf("the warnings are %q, expected one about the damaged owner", result.warnings)
 	}
 
@@ -123,7 +124,8 @@ func TestRestoreWithoutALocationWarnsOfTheOneThatItBypasses(t *testing.T) {
 	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
 	r.saveConfig("node-1", func(saved *wire.Config) { saved.History = &wire.HistoryConfig{Location: "s3://ledger"} })
 	result := r.restoreNewest("node-1")
-	if result.requireChain(t, r.chain.Blocks); !strings.Contains(result.warnings, "s3://ledger does not learn of this restore") {
+	result.requireChain(t, r.chain.Blocks)
+	if !strings.Contains(result.warnings, "s3://ledger does not learn of this restore") {
 		t.Errorf("the warnings are %q, expected one about the old location", result.warnings)
 	}
 }

@@ -231,7 +231,8 @@ func (r *remains) runRestore(options restore.Options, names ...string) (result o
 	}
 	options.Topology, options.ReplacedGeneration = newTopology(r), cmp.Or(options.ReplacedGeneration, new(block.Generation))
 	options.Progress, options.Warn = func(string, block.Height, block.Height) {}, func(warning string) { result.warnings += warning + "\n" }
-	if options.Directories, result.err = survivors.Open(paths, options.Warn); result.err != nil {
+	options.Directories, result.err = survivors.Open(paths, options.Warn)
+	if result.err != nil {
 		return result
 	}
 	defer options.Directories.Close()
@@ -241,7 +242,8 @@ func (r *remains) runRestore(options restore.Options, names ...string) (result o
 		requireNoError(r, err)
 	}
 	directory := r.TempDir()
-	if result.cluster, result.err = restore.CreateCluster(r.Context(), directory, options); result.err != nil {
+	result.cluster, result.err = restore.CreateCluster(r.Context(), directory, options)
+	if result.err != nil {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			r.Errorf("a restore that failed with %v has left %v", result.err, entries)
 		}
@@ -301,7 +303,8 @@ func (o outcome) requireChain(t testing.TB, blocks []ledgertest.Block) (unproven
 			recorded = record.GetConfig()
 		}
 		if len(record.GetProof()) == 0 {
-			if unprovenHeights = append(unprovenHeights, index+1); recorded.GetLastUnprovenHeight() <= uint64(index) {
+			unprovenHeights = append(unprovenHeights, index+1)
+			if recorded.GetLastUnprovenHeight() <= uint64(index) {
 				t.Fatalf("height %d lacks a proof, but the recorded range ends at %d", index+1, recorded.GetLastUnprovenHeight())
 			}
 		}

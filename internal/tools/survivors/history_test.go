@@ -80,7 +80,8 @@ func TestBodiesWithoutARecordAreListedAndNotRestored(t *testing.T) {
 	r.writeNode("node-1", allShards, r.chain.Blocks[:30], r.chain.Blocks[30:31])
 	result := r.restoreNewest("node-1")
 	result.requireChain(t, r.chain.Blocks[:30])
-	if result.requireUnrestored(t, nil, r.chain.Blocks[30:31]); !strings.Contains(result.warnings, "STATUS_UNKNOWN") {
+	result.requireUnrestored(t, nil, r.chain.Blocks[30:31])
+	if !strings.Contains(result.warnings, "STATUS_UNKNOWN") {
 		t.Errorf("the warnings are %q, expected one about the undecided operations", result.warnings)
 	}
 
@@ -133,7 +134,8 @@ func TestBlocksAboveALostShardAreDiscardedOnlyOnRequest(t *testing.T) {
 
 	result := r.restoreDiscarding(last, names...)
 	result.requireChain(t, r.chain.Blocks[:last])
-	if result.requireUnrestored(t, surviving[last-20:], nil); !slices.Equal(result.missingHeights, lostHeights) {
+	result.requireUnrestored(t, surviving[last-20:], nil)
+	if !slices.Equal(result.missingHeights, lostHeights) {
 		t.Errorf("the missing heights are %v, expected %v", result.missingHeights, lostHeights)
 	}
 	r.restoreDiscarding(17, names...).requireUnrestored(t, slices.Concat(r.chain.Blocks[17:20], surviving), nil)
@@ -147,7 +149,8 @@ func TestDamageIsCoveredByAnotherSource(t *testing.T) {
 	r.objects.DeleteObject(r.objects.ListNames("blocks/")[1])
 	r.restoreNewest().requireFailure(t, "no source has the block at height 6", "--discard-above 5")
 	partial := r.restoreDiscarding(5)
-	if partial.requireUnrestored(t, r.chain.Blocks[10:20], nil); !slices.Equal(partial.missingHeights, listHeights(6, 10)) {
+	partial.requireUnrestored(t, r.chain.Blocks[10:20], nil)
+	if !slices.Equal(partial.missingHeights, listHeights(6, 10)) {
 		t.Errorf("the missing heights are %v, expected 6 to 10", partial.missingHeights)
 	}
 

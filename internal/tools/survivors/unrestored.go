@@ -93,7 +93,8 @@ func (h *History) visitUndecidedBodies(ctx context.Context, restored *chain.View
 				return err
 			}
 			// Epochs never decrease along the chain.
-			if minEpoch = max(minEpoch, orderedEpoch); orderedEpoch != 0 || candidate.Epoch < minEpoch || candidate.Hash == visitedHash {
+			minEpoch = max(minEpoch, orderedEpoch)
+			if orderedEpoch != 0 || candidate.Epoch < minEpoch || candidate.Hash == visitedHash {
 				continue
 			}
 			encoded, err := h.stores[candidate.StoreIndex].ReadLocatedBody(candidate.BodyLocator)
@@ -135,7 +136,8 @@ func (l *missingBlockList) addRange(first, last block.Height) error {
 	if first > last {
 		return nil
 	}
-	if l.count += last - first + 1; l.first == 0 || first != l.last+1 {
+	l.count += last - first + 1
+	if l.first == 0 || first != l.last+1 {
 		l.first = first
 	}
 	l.last = last

@@ -132,7 +132,8 @@ func (m *Memory) ReadRange(_ context.Context, name string, offset int64, size in
 	case size >= 0:
 		data = data[offset:][:size]
 	}
-	if data = slices.Clone(data); m.Corrupt != nil {
+	data = slices.Clone(data)
+	if m.Corrupt != nil {
 		m.Corrupt(name, data)
 	}
 	return data, nil

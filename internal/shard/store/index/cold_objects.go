@@ -39,7 +39,8 @@ func ListSpanObjects(ctx context.Context, objects Objects, spans []Span, firstHe
 		if err != nil {
 			return nil, err
 		}
-		if listed = append(listed, descendants...); span.LastHeight >= lastHeight {
+		listed = append(listed, descendants...)
+		if span.LastHeight >= lastHeight {
 			break
 		}
 	}

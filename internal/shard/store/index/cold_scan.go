@@ -81,7 +81,8 @@ func (c *coldClient) expandSteps(steps []scanStep, query *rangeQuery, width int)
 	var expansions [][]scanStep
 	var selected []int
 	for index := 0; index < len(steps) && len(selected) < width; index++ {
-		if expansions = append(expansions, steps[index:index+1]); steps[index].needsRequest() {
+		expansions = append(expansions, steps[index:index+1])
+		if steps[index].needsRequest() {
 			selected = append(selected, index)
 		}
 	}
@@ -121,7 +122,8 @@ func (c *coldClient) expandStep(step *scanStep, query *rangeQuery) (steps []scan
 		return steps, nil
 	}
 	bucket := c.options.GetBucket(query.keys.First)
-	if steps = query.selectSpans(descriptor.Children, nil); len(steps) <= maxUnsummarizedChildren || bucket != c.options.GetBucket(query.keys.Last) {
+	steps = query.selectSpans(descriptor.Children, nil)
+	if len(steps) <= maxUnsummarizedChildren || bucket != c.options.GetBucket(query.keys.Last) {
 		return steps, nil
 	}
 	var bitmap uint64

@@ -225,7 +225,8 @@ func (c *coldClient) appendSpan(previous []Span, span Span, pace Pace) (_ []Span
 func needsParent(spans []Span) bool {
 	entryCount := 0
 	for _, span := range spans {
-		if entryCount += span.EntryCount; span.Level != spans[0].Level || span.IsLost {
+		entryCount += span.EntryCount
+		if span.Level != spans[0].Level || span.IsLost {
 			return false
 		}
 	}
@@ -265,7 +266,8 @@ func combineBitmaps(source *merger) pageSource {
 	return func(values *pageValues) error {
 		for values.count = 0; ; position++ {
 			if position == input.count {
-				if position = 0; source.isEmpty() {
+				position = 0
+				if source.isEmpty() {
 					input.count = 0
 					return nil
 				}
@@ -293,7 +295,8 @@ func (t *Tree) FindSpan(isAtOrAfter func(Span) bool) (Span, []string, error) {
 		if err != nil {
 			return span, nil, err
 		}
-		if spans = descriptor.Children; span.Level == 0 {
+		spans = descriptor.Children
+		if span.Level == 0 {
 			return span, descriptor.Attachments, nil
 		}
 	}

@@ -87,7 +87,8 @@ func (c *coldClient) writeColdTable(span *Span, source pageSource) (written cold
 		if err := source(&values); err != nil {
 			return written, err
 		}
-		if isEnd = values.count == 0; !isEnd {
+		isEnd = values.count == 0
+		if !isEnd {
 			if open.EntryCount == 0 {
 				first := values.getEntry(0)
 				open = chunk{Key: first.Key, Number: first.Number, ObjectIndex: len(written.Objects), Extent: Extent{Offset: len(object)}}
@@ -118,7 +119,8 @@ func (c *coldClient) writeColdTable(span *Span, source pageSource) (written cold
 func (c *coldClient) newColdSource(source *coldTable, chunks []chunk, pace Pace) pageSource {
 	var object, pages []byte
 	return func(values *pageValues) (err error) {
-		if values.count = 0; len(pages) == 0 {
+		values.count = 0
+		if len(pages) == 0 {
 			if len(chunks) == 0 {
 				return nil
 			}

@@ -132,7 +132,8 @@ func (t *Tree) TrimTables(pace Pace) (edit Edit, err error) {
 			counts = append(counts, 0)
 			for _, part := range groups[index] {
 				count, err := part.countKeysFrom(cold.KeyLimit)
-				if counts[index] += count; err != nil {
+				counts[index] += count
+				if err != nil {
 					return err
 				}
 			}
@@ -167,7 +168,8 @@ func (t *Tree) replaceGroups(groups [][]*table, info TableInfo, firstKey uint64,
 	inputs, sources := slices.Concat(groups...), make([]pageSource, len(groups))
 	info.FirstNumber, info.LastNumber = inputs[0].FirstNumber, inputs[len(inputs)-1].LastNumber
 	for index, parts := range groups {
-		if sources[index] = newTableSource(parts, pace); firstKey > 0 {
+		sources[index] = newTableSource(parts, pace)
+		if firstKey > 0 {
 			sources[index] = sources[index].filterEntries(func(entry *Entry) bool { return entry.Key >= firstKey })
 		}
 	}

@@ -18,7 +18,8 @@ const loadedPages = 128
 func newTableSource(parts []*table, pace Pace) pageSource {
 	pageIndex := 0
 	return func(values *pageValues) error {
-		if values.count = 0; len(parts) == 0 {
+		values.count = 0
+		if len(parts) == 0 {
 			return nil
 		}
 		current := parts[0]
@@ -33,7 +34,8 @@ func newTableSource(parts []*table, pace Pace) pageSource {
 			return err
 		}
 		next.decode(values)
-		if pageIndex++; pageIndex == current.pageCount {
+		pageIndex++
+		if pageIndex == current.pageCount {
 			parts, pageIndex = parts[1:], 0
 		}
 		return pace()
@@ -60,7 +62,8 @@ func (source pageSource) filterEntries(keep func(*Entry) bool) pageSource {
 			count := values.count
 			values.count = 0
 			for position := range count {
-				if entry = values.getEntry(position); keep(&entry) {
+				entry = values.getEntry(position)
+				if keep(&entry) {
 					values.appendEntry(&entry)
 				}
 			}
@@ -115,7 +118,8 @@ func (m *merger) readPage(values *pageValues) error {
 			if err := cursor.source(&cursor.values); err != nil {
 				return err
 			}
-			if cursor.position = 0; cursor.values.count == 0 {
+			cursor.position = 0
+			if cursor.values.count == 0 {
 				m.cursors, m.keys = slices.Delete(m.cursors, selected, selected+1), slices.Delete(m.keys, selected, selected+1)
 				continue
 			}

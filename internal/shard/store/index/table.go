@@ -184,7 +184,8 @@ func (t *table) loadPages(index, count int) {
 	defer t.mapping.StartRead().FinishOperation()
 	start, _ := getPageExtent(t.mapping.Data[t.fenceOffset+index*fenceBytes:])
 	last, size := getPageExtent(t.mapping.Data[t.fenceOffset+(min(index+count, t.pageCount)-1)*fenceBytes:])
-	if size += last - start; size > 0 && size <= count*maxPageBytes {
+	size += last - start
+	if size > 0 && size <= count*maxPageBytes {
 		t.mapping.Load(start, size)
 	}
 }
@@ -238,13 +239,15 @@ func (t *table) scanEntries(query Query, visit func(Entry) bool) (bool, error) {
 				return false, nil
 			}
 		}
-		if pageIndex += step; pageIndex < 0 || pageIndex == t.pageCount {
+		pageIndex += step
+		if pageIndex < 0 || pageIndex == t.pageCount {
 			return true, nil
 		}
 		if err := t.readPage(pageIndex, &current); err != nil {
 			return false, err
 		}
-		if position = 0; query.IsDescending {
+		position = 0
+		if query.IsDescending {
 			position = current.count - 1
 		}
 	}

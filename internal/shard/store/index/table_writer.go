@@ -94,7 +94,8 @@ func (w *tableWriter) writeUnits(data []byte, unitBytes int) {
 }
 
 func (w *tableWriter) write(data []byte) {
-	if w.info.Size += int64(len(data)); w.err == nil {
+	w.info.Size += int64(len(data))
+	if w.err == nil {
 		_, w.err = w.output.Write(data)
 	}
 }

@@ -159,7 +159,8 @@ func FuzzParsePage(f *testing.F) {
 		if !parsed.parse(first.encode(new([maxPageBytes]byte))) {
 			t.Fatal("the encoded page does not parse")
 		}
-		if parsed.decode(&second); first != second {
+		parsed.decode(&second)
+		if first != second {
 			t.Fatalf("page decodes to %v, expected %v", second, first)
 		}
 	})

@@ -49,7 +49,8 @@ func findLastRowEnd(text []byte) int {
 	quoteCount := bytes.Count(text, []byte(`"`))
 	for {
 		end := bytes.LastIndexByte(text, '\n') + 1
-		if quoteCount -= bytes.Count(text[end:], []byte(`"`)); end == 0 || quoteCount%2 == 0 {
+		quoteCount -= bytes.Count(text[end:], []byte(`"`))
+		if end == 0 || quoteCount%2 == 0 {
 			return end
 		}
 		text = text[:end-1]

@@ -10,8 +10,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// supplier serves the shard's other members: bodies for catch-up, adopted blocks, and copies of the whole store.
-type supplier struct {
+// peerServer serves the shard's other members: bodies for catch-up, adopted blocks, and copies of the whole store.
+type peerServer struct {
 	env     *environment
 	storage *storage
 	cache   *blockCache
@@ -30,13 +30,14 @@ type upload struct {
 
 // release lets the store delete the files. Work in progress calls it again when it completes.
 func (u *upload) release() {
-	if u.isReleased = true; u.files != nil && !u.isReading {
+	u.isReleased = true
+	if u.files != nil && !u.isReading {
 		u.files.Release()
 	}
 }
 
-func newSupplier(env *environment, storage *storage, cache *blockCache) *supplier {
-	return &supplier{
+func newPeerServer(env *environment, storage *storage, cache *blockCache) *peerServer {
+	return &peerServer{
 		env: env, storage: storage, cache: cache, isReadingFor: make(map[string]bool),
 		uploads: chunked.NewUploads(env.Loop, chunkTimeout, (*upload).release),
 	}
@@ -75,7 +76,7 @@ func decodeHashes(encoded [][]byte) []block.Hash {
 	return hashes
 }
 
-func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
+func (s *peerServer) handleBodyRequest(from string, request *wire.BodyRequest) {
 	if s.isReadingFor[from] || len(request.GetHashes()) > maxBodiesPerRequest {
 		return
 	}
@@ -106,11 +107,11 @@ func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
 	}
 }
 
-func (s *supplier) handleBodyProbe(from string, probe *wire.BodyProbe) {
+func (s *peerServer) handleBodyProbe(from string, probe *wire.BodyProbe) {
 	s.env.Network.SendBulk(from, &wire.BodyProbe{Shard: uint32(s.env.Shard), ProbeNumber: probe.GetProbeNumber(), IsReply: true})
 }
 
-func (s *supplier) handleAdoptedBlockRequest(from string, request *wire.AdoptedBlockRequest) {
+func (s *peerServer) handleAdoptedBlockRequest(from string, request *wire.AdoptedBlockRequest) {
 	for _, hash := range decodeHashes(request.GetHeaderHashes()) {
 		if cached := s.cache.findByHeader(hash); cached != nil {
 			s.env.Network.SendBulk(from, cached.newMessage(false))
@@ -118,7 +119,7 @@ func (s *supplier) handleAdoptedBlockRequest(from string, request *wire.AdoptedB
 	}
 }
 
-func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkRequest) {
+func (s *peerServer) handleChunkRequest(from string, request *wire.StoreChunkRequest) {
 	if current, exists := s.uploads.Renew(from, request.GetTransferId()); exists {
 		s.sendChunk(from, current, request)
 		return
@@ -138,7 +139,8 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 	current, storeID := &upload{id: s.env.Loop.Random()}, s.storage.id
 	s.uploads.Add(from, request.GetTransferId(), current)
 	createFileSet(func(files *store.FileSet, err error) {
-		switch current.files = files; {
+		current.files = files
+		switch {
 		case err != nil:
 			s.storage.handleError(storeID, err)
 		case current.isReleased:
@@ -149,7 +151,7 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 	})
 }
 
-func (s *supplier) sendChunk(to string, current *upload, request *wire.StoreChunkRequest) {
+func (s *peerServer) sendChunk(to string, current *upload, request *wire.StoreChunkRequest) {
 	files, storeID := current.files, s.storage.id
 	if files == nil || current.isReading || int(request.GetFileIndex()) >= len(files.Files) {
 		return
@@ -177,7 +179,8 @@ func (s *supplier) sendChunk(to string, current *upload, request *wire.StoreChun
 	var count int
 	var err error
 	s.env.Loop.Go(func() { count, err = files.ReadAt(file.Name, chunk.GetData(), chunk.GetOffset()) }, func() {
-		switch current.isReading = false; {
+		current.isReading = false
+		switch {
 		case current.isReleased:
 			current.release()
 		case count < len(chunk.GetData()):

@@ -13,9 +13,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
-// tenure is this replica's hold on the shard's epoch: it loads the leader when the chain grants one, and resigns for a
+// leadership is this replica's role as the shard's leader: it loads the leader when the chain grants one, and resigns for a
 // successor or after a refused block. adoption.go fetches the adopted blocks, forwards.go passes operations in and receipts out, and leader_io.go carries out the leader's effects.
-type tenure struct {
+type leadership struct {
 	env      *environment
 	storage  *storage
 	cache    *blockCache
@@ -25,7 +25,7 @@ type tenure struct {
 	onChange func()
 
 	// current is non-nil while this process holds the view's epoch and has not resigned.
-	current *term
+	current *epochState
 	// successor is the replica to which this one hands over the view's epoch, or for which it resigned at resignTick.
 	successor  string
 	resignTick int
@@ -40,8 +40,8 @@ type tenure struct {
 	updateBuffer        []receipt.Update
 }
 
-// term is the state of one held epoch.
-type term struct {
+// epochState is the state of one epoch in which this replica leads.
+type epochState struct {
 	epoch block.Epoch
 	// leader is nil until the standby has reached the last adopted block. isStarting is set while it is being created.
 	leader     *leader.Leader
@@ -79,17 +79,17 @@ type refusal struct {
 	tick int
 }
 
-func (t *tenure) isLeading() bool { return t.current != nil }
+func (t *leadership) isLeading() bool { return t.current != nil }
 
 // getLeader returns nil unless the replica executes operations.
-func (t *tenure) getLeader() *leader.Leader {
+func (t *leadership) getLeader() *leader.Leader {
 	if t.current == nil {
 		return nil
 	}
 	return t.current.leader
 }
 
-func (t *tenure) enterEpoch() {
+func (t *leadership) enterEpoch() {
 	env, status := t.env, t.env.getStatus()
 	if t.isLeading() {
 		env.Logger.Warn("deposed without a handover", "epoch", t.current.epoch, "next_leader", status.Leader)
@@ -100,7 +100,7 @@ func (t *tenure) enterEpoch() {
 		env.Logger.Info("leading", "epoch", status.Epoch, "number", status.Number, "adopted_blocks", len(status.Adopted))
 		env.Metrics.elections.Inc()
 		env.Metrics.adoptedBlocks.Add(float64(len(status.Adopted)))
-		t.current = &term{epoch: status.Epoch, waitTick: env.ticks}
+		t.current = &epochState{epoch: status.Epoch, waitTick: env.ticks}
 		hashes := make([]block.Hash, len(status.Adopted))
 		for index, id := range status.Adopted {
 			hashes[index] = id.Hash
@@ -111,7 +111,7 @@ func (t *tenure) enterEpoch() {
 }
 
 // resign discards the tentative state. The provers keep working, for the next leader. It is safe to call at any time.
-func (t *tenure) resign() {
+func (t *leadership) resign() {
 	if t.current != nil {
 		t.env.Logger.Info("no longer leading", "successor", t.successor)
 		t.current, t.resignTick = nil, t.env.ticks
@@ -122,7 +122,7 @@ func (t *tenure) resign() {
 }
 
 // load takes the next step towards a running leader.
-func (t *tenure) load() {
+func (t *leadership) load() {
 	current, status := t.current, t.env.getStatus()
 	if current == nil || current.leader != nil || current.isStarting || t.storage.isRebuilding {
 		return
@@ -142,7 +142,7 @@ func (t *tenure) load() {
 
 // startLeader indexes the adopted blocks off the loop. Until then the replica answers no forward and no lookup of an
 // unordered operation, since it does not know their IDs.
-func (t *tenure) startLeader(replayed *replay) {
+func (t *leadership) startLeader(replayed *replay) {
 	env, current := t.env, t.current
 	options := leader.Options{
 		Name: env.Name, Shard: env.Shard, Epoch: env.getStatus().Epoch, DebtLimit: env.DebtLimit, MarkCandidates: t.storage.store.MarkCandidates,
@@ -161,7 +161,7 @@ func (t *tenure) startLeader(replayed *replay) {
 }
 
 // releaseBlock is called just before the store commits entry. It returns the decoded body, if that is at hand.
-func (t *tenure) releaseBlock(entry *block.Entry) *block.Body {
+func (t *leadership) releaseBlock(entry *block.Entry) *block.Body {
 	t.standby.commitRate += uint64(entry.Header.Weight)
 	l := t.getLeader()
 	if l == nil {
@@ -174,13 +174,13 @@ func (t *tenure) releaseBlock(entry *block.Entry) *block.Body {
 }
 
 // followBlock passes a committed block to the standby. Before the commit, that would compete for the accounts that it shares.
-func (t *tenure) followBlock(entry *block.Entry, body []byte) {
+func (t *leadership) followBlock(entry *block.Entry, body []byte) {
 	if t.getLeader() == nil {
 		t.standby.queueBlock(queuedBlock{header: new(entry.Header), body: body})
 	}
 }
 
-func (t *tenure) tick() {
+func (t *leadership) tick() {
 	t.tickAdoption()
 	t.load()
 	t.step(t.current, (*leader.Leader).Tick)
@@ -202,14 +202,15 @@ func (t *tenure) tick() {
 }
 
 // maybeProbeLog distinguishes the loss of this leader's proposals from orderers that send heartbeats but commit nothing.
-func (t *tenure) maybeProbeLog(current *term) {
+func (t *leadership) maybeProbeLog(current *epochState) {
 	if current.proposalTimeoutTick == 0 || current.isProbingLog || t.env.ticks-current.logProbeTick < resendTicks {
 		return
 	}
 	current.isProbingLog, current.logProbeTick = true, t.env.ticks
 	t.env.Chain.ProbeLog(func(isApplied bool) {
 		t.env.post(func() {
-			if current.isProbingLog = false; isApplied {
+			current.isProbingLog = false
+			if isApplied {
 				current.appliedProbeTick = current.logProbeTick
 			} else {
 				current.proposalTimeoutTick = 0
@@ -219,12 +220,12 @@ func (t *tenure) maybeProbeLog(current *term) {
 }
 
 // isReceivingCopies reports whether this leader's bodies reach member, however slowly, and member can save them.
-func (t *tenure) isReceivingCopies(member *peers.Member) bool {
+func (t *leadership) isReceivingCopies(member *peers.Member) bool {
 	return member.Name == t.env.Name || member.IsConnected && member.Status.GetEligible() && t.env.Network.GetBulkProgress(member.Name).IsSending
 }
 
 // getUnreplicatedTicks counts slow bulk links and lost proposals as a stall too.
-func (t *tenure) getUnreplicatedTicks() int {
+func (t *leadership) getUnreplicatedTicks() int {
 	if t.current == nil {
 		return 0
 	}
@@ -238,7 +239,7 @@ func (t *tenure) getUnreplicatedTicks() int {
 }
 
 // recordProposalError is called with the error of each run's proposal. Any but a timeout shows that the proposal arrived.
-func (t *tenure) recordProposalError(current *term, err error) {
+func (t *leadership) recordProposalError(current *epochState, err error) {
 	if !errors.Is(err, client.ErrUnavailable) {
 		current.proposalTimeoutTick = 0
 	} else if current.proposalTimeoutTick == 0 {
@@ -247,19 +248,20 @@ func (t *tenure) recordProposalError(current *term, err error) {
 }
 
 // recordStall is called in each step of a leader's election.
-func (t *tenure) recordStall(isLeavingStalled bool) {
-	if t.stallTick = 0; isLeavingStalled {
+func (t *leadership) recordStall(isLeavingStalled bool) {
+	t.stallTick = 0
+	if isLeavingStalled {
 		t.stallTick = t.env.ticks
 	}
 }
 
 // hasStalledRecently reports whether the replica should rank last, because it has given up the shard for a stall.
-func (t *tenure) hasStalledRecently() bool {
+func (t *leadership) hasStalledRecently() bool {
 	return t.stallTick != 0 && !t.isLeading() && t.env.ticks-t.stallTick < stallPenaltyTicks
 }
 
 // setSuccessor starts, continues or, with an empty name, abandons a handover.
-func (t *tenure) setSuccessor(name string) {
+func (t *leadership) setSuccessor(name string) {
 	if name == "" && t.successor == "" {
 		return
 	}
@@ -275,7 +277,7 @@ func (t *tenure) setSuccessor(name string) {
 }
 
 // completeHandover resigns once the successor can adopt every block.
-func (t *tenure) completeHandover(current *term) {
+func (t *leadership) completeHandover(current *epochState) {
 	if !current.leader.IsDraining() {
 		current.drainTick = 0
 		return
@@ -289,13 +291,13 @@ func (t *tenure) completeHandover(current *term) {
 }
 
 // isHandingOver stays true for a while after the resignation, since the successor may need this replica's vote and blocks.
-func (t *tenure) isHandingOver() bool {
+func (t *leadership) isHandingOver() bool {
 	return t.successor != "" && (t.isLeading() || t.env.ticks-t.resignTick < successionTicks)
 }
 
 // resignForRefusal gives up the epoch because a block could not be re-executed, proven or ordered. The next claim
 // leaves out that block and its successors.
-func (t *tenure) resignForRefusal(refused *leader.Refusal) {
+func (t *leadership) resignForRefusal(refused *leader.Refusal) {
 	if number := t.env.getStatus().Number; t.refusal.tipNumber != number {
 		t.refusal = refusal{tipNumber: number}
 	}
@@ -309,6 +311,6 @@ func (t *tenure) resignForRefusal(refused *leader.Refusal) {
 
 // isHalted reports whether this replica's blocks keep being refused. That ends after haltTicks, or with a block that
 // another leader gets ordered.
-func (t *tenure) isHalted() bool {
+func (t *leadership) isHalted() bool {
 	return t.refusal.count >= maxRefusals && t.env.ticks-t.refusal.tick < haltTicks && t.refusal.tipNumber == t.env.getStatus().Number
 }
