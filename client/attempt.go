@@ -77,27 +77,22 @@ func (r *Receipt) forgetOutcome() {
 	*r = Receipt{ID: r.ID, From: r.From, Shard: r.Shard, Message: message}
 }
 
-// applyReceipt handles the receipt for a position of the request. The submission is locked.
-func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bool) {
+// applyReceipt handles the receipt for a position of the request. isLast means that this attempt has no further one for it.
+// The submission is locked.
+func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, isLast bool) {
 	s, index := a.submission, a.indexes[position]
 	if index == answeredIndex {
 		return
 	}
-	if state := &s.states[index]; state.ended {
-		if message.Height != 0 {
-			state.tentativeEpoch = 0
-		} else if isPending := message.Status == StatusAccepted || message.Status == StatusRejectionPending; isPending &&
-			state.tentativeEpoch != 0 && message.Epoch >= state.tentativeEpoch {
-			state.tentativeEpoch, state.tentativeNumber, state.mayBeDropped = message.Epoch, message.Number, false
-		}
+	state, receipt := &s.states[index], &s.receipts[index]
+	if state.ended {
+		state.updateTentativeBlock(message)
 		return
 	}
-	if last {
+	if isLast {
 		a.indexes[position] = answeredIndex
 	}
-	state, receipt := &s.states[index], &s.receipts[index]
 	state.wasRateLimited = message.Reason == reasonRateLimited
-	retryAfter := time.Duration(message.RetryAfterMs) * time.Millisecond
 	switch message.Status {
 	case StatusFinal, StatusRejected:
 		receipt.setOutcome(message)
@@ -105,7 +100,7 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		s.reportReceipt(index, true)
 	case StatusAccepted, StatusRejectionPending:
 		receipt.setOutcome(message)
-		state.inDoubt = state.inDoubt || last
+		state.inDoubt = state.inDoubt || isLast
 		if s.options.WaitAccepted {
 			state.tentativeEpoch, state.tentativeNumber = message.Epoch, message.Number
 		}
@@ -118,30 +113,50 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 			receipt.forgetOutcome()
 		}
 	case StatusRefused:
-		if s.isBlockedByOtherSubmission(message) {
-			break
-		}
-		state.hasUnknownPayer = isAboutUnknownPayer(message, receipt.From)
-		// Validation is stateless, so every attempt of an invalid operation was refused.
-		if !state.inDoubt || message.Reason == reasonInvalid {
-			receipt.setOutcome(message)
-			s.reportReceipt(index, retryAfter == 0 || s.options.ReturnRefusals)
-			break
-		}
-		receipt.Message = fmt.Sprintf("an attempt got no outcome, and a later one was refused (%s): %s",
-			message.Reason, message.Message)
-		if retryAfter == 0 {
-			receipt.Status = StatusUnknown
-			s.reportReceipt(index, true)
-		}
+		s.applyRefusal(index, message)
 	default:
 		state.inDoubt = true
 	}
-	if last && !state.ended {
-		if message.Status == StatusUnknown || message.Reason == reasonUnavailable || a.isIndirect && message.Status != StatusRefused {
+	if isLast && !state.ended {
+		if a.isTargetSuspect(message) {
 			s.failedNode = a.target.Node
 		}
-		s.scheduleResend(index, retryAfter)
+		s.scheduleResend(index, time.Duration(message.RetryAfterMs)*time.Millisecond)
+	}
+}
+
+// isTargetSuspect reports whether message, which did not end its operation, is a reason to resend through another node.
+func (a *attempt) isTargetSuspect(message *pollardv1.Receipt) bool {
+	return message.Status == StatusUnknown || message.Reason == reasonUnavailable || a.isIndirect && message.Status != StatusRefused
+}
+
+// applyRefusal reports a refusal only if no earlier attempt may have executed the operation.
+func (s *Submission) applyRefusal(index int32, message *pollardv1.Receipt) {
+	if s.isBlockedByOtherSubmission(message) {
+		return
+	}
+	state, receipt, isPermanent := &s.states[index], &s.receipts[index], message.RetryAfterMs == 0
+	state.hasUnknownPayer = isAboutUnknownPayer(message, receipt.From)
+	// Validation is stateless, so every attempt of an invalid operation was refused.
+	if !state.inDoubt || message.Reason == reasonInvalid {
+		receipt.setOutcome(message)
+		s.reportReceipt(index, isPermanent || s.options.ReturnRefusals)
+		return
+	}
+	receipt.Message = fmt.Sprintf("an attempt got no outcome, and a later one was refused (%s): %s", message.Reason, message.Message)
+	if isPermanent {
+		receipt.Status = StatusUnknown
+		s.reportReceipt(index, true)
+	}
+}
+
+// updateTentativeBlock handles a receipt for an operation that has ended. If it ended with a pending one, it follows that operation until it is ordered.
+func (state *operationState) updateTentativeBlock(message *pollardv1.Receipt) {
+	isPending := message.Status == StatusAccepted || message.Status == StatusRejectionPending
+	if message.Height != 0 {
+		state.tentativeEpoch = 0
+	} else if isPending && state.tentativeEpoch != 0 && message.Epoch >= state.tentativeEpoch {
+		state.tentativeEpoch, state.tentativeNumber, state.mayBeDropped = message.Epoch, message.Number, false
 	}
 }
 

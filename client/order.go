@@ -60,52 +60,77 @@ func (s *Submission) isBlockedByOtherSubmission(refused *pollardv1.Receipt) bool
 // A rate-limited operation waits until its payer's tentative ones are ordered or may be dropped. Sent alone it could reach
 // a later epoch that lacks them, and sent along they would use up the rate.
 func (s *Submission) selectResends(queued []int32) (selected []int32) {
-	rules, hasTentative := make(map[uint64]resendRule), make(map[uint64]bool)
+	payers := make(map[uint64]payerState)
 	for next := int32(0); len(queued) > 0; {
 		first, end := s.findGroup(next)
-		memberCount, _ := slices.BinarySearch(queued, end)
-		members, rule := queued[:memberCount], resendNow
-		next, queued = end, queued[memberCount:]
-		var followsTentative, wasRateLimited bool
-		for index := first; index < end; index++ {
-			if memberCount > 0 {
-				rule = max(rule, rules[s.receipts[index].From])
-			}
-			followsTentative = followsTentative || hasTentative[s.receipts[index].From]
-			wasRateLimited = wasRateLimited || memberCount > 0 && s.states[index].wasRateLimited
-		}
-		var delay time.Duration
-		if rule == resendNow && followsTentative && wasRateLimited {
-			rule, delay = resendLater, tentativeLookupInterval
-		}
-		for _, index := range members {
+		queuedCount, _ := slices.BinarySearch(queued, end)
+		group := s.decideGroup(payers, first, end, queuedCount > 0)
+		for _, index := range queued[:queuedCount] {
 			switch {
-			case rule == resendNow:
+			case group.rule == resendNow:
 				selected = append(selected, index)
 			case s.states[index].ended:
-			case rule == resendLater:
-				s.scheduleResend(index, delay)
+			case group.rule == resendLater:
+				s.scheduleResend(index, group.delay)
 			default:
 				s.receipts[index].Message = "not resent, because an earlier operation of its payer was refused: resend both, in order"
 				s.reportReceipt(index, true)
 			}
 		}
 		for index := first; index < end; index++ {
-			receipt, memberRule := &s.receipts[index], rule
-			if hasEnded := s.states[index].ended; hasEnded && (receipt.RetryAfter > 0 || s.states[index].hasUnknownPayer) {
-				memberRule = resendNever
-			} else if !hasEnded && memberCount == 0 {
-				memberRule = resendLater
-			}
-			if receipt.From != 0 && memberRule > rules[receipt.From] {
-				rules[receipt.From] = memberRule
-			}
-			if state := &s.states[index]; receipt.From != 0 && state.tentativeEpoch != 0 && (followsTentative || !state.mayBeDropped) {
-				hasTentative[receipt.From] = true
-			}
+			s.updatePayer(payers, index, group)
 		}
+		next, queued = end, queued[queuedCount:]
 	}
 	return selected
+}
+
+// payerState is what a payer's operations so far mean for its later ones.
+type payerState struct {
+	rule resendRule
+	// hasTentative means that one of them has ended with a pending receipt, and is not known to be ordered.
+	hasTentative bool
+}
+
+// groupDecision applies to a linked group, or to one operation without links.
+type groupDecision struct {
+	// rule is resendNow unless isQueued.
+	rule resendRule
+	// delay is that of resendLater.
+	delay                      time.Duration
+	isQueued, followsTentative bool
+}
+
+// decideGroup decides for the operations from first up to end. isQueued means that one of them awaits a resend.
+func (s *Submission) decideGroup(payers map[uint64]payerState, first, end int32, isQueued bool) groupDecision {
+	group, wasRateLimited := groupDecision{isQueued: isQueued}, false
+	for index := first; index < end; index++ {
+		payer := payers[s.receipts[index].From]
+		group.followsTentative = group.followsTentative || payer.hasTentative
+		if isQueued {
+			group.rule = max(group.rule, payer.rule)
+			wasRateLimited = wasRateLimited || s.states[index].wasRateLimited
+		}
+	}
+	if group.rule == resendNow && group.followsTentative && wasRateLimited {
+		group.rule, group.delay = resendLater, tentativeLookupInterval
+	}
+	return group
+}
+
+// updatePayer adds the operation at index, a member of group, to the state of its payer.
+func (s *Submission) updatePayer(payers map[uint64]payerState, index int32, group groupDecision) {
+	state, receipt, rule := &s.states[index], &s.receipts[index], group.rule
+	if state.ended && (receipt.RetryAfter > 0 || state.hasUnknownPayer) {
+		rule = resendNever
+	} else if !state.ended && !group.isQueued {
+		rule = resendLater
+	}
+	isTentative := state.tentativeEpoch != 0 && (group.followsTentative || !state.mayBeDropped)
+	if receipt.From != 0 && (rule != resendNow || isTentative) {
+		payer := payers[receipt.From]
+		payers[receipt.From] = payerState{rule: max(payer.rule, rule), hasTentative: payer.hasTentative || isTentative}
+	}
 }
 
 // markEndedEpochs sets mayBeDropped in each tentative operation whose shard has a later epoch.
