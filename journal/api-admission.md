@@ -106,7 +106,7 @@ cross-shard transfers a second. Counting a limited token's large batches twice h
 by 20%: each refused call has already sent its window. Pausing such a connection's reads would stop that, but behind a proxy it would delay other tokens, so I did not build it.
 
 One run of all loads was mostly void: the host took 20 to 30% of the CPU time, and a control had a p99 of 2.8 s and 18,624 refusals. Its repetition is the table in
-[admission.md](../docs/admission.md#beside-a-noisy-token). There 20,000 full batches gave 605 ms, after controls of 586 and 536 ms, and 2,000 unread streams 658 ms, after 610 and 588 ms.
+[the table below](#beside-a-noisy-token). There 20,000 full batches gave 605 ms, after controls of 586 and 536 ms, and 2,000 unread streams 658 ms, after 610 and 588 ms.
 
 ## A quicker surge
 
@@ -128,3 +128,40 @@ Frames are now at most 16 KiB. A call's headers, up to 64 KiB, were not counted 
 
 Two gaps remain. Waste is limited per token, so eight noisy tokens can fill a node. And a node limits a surge only while another token pays through *that* node: with 2 shards on 3 nodes,
 22% of the other payments were refused, probably because the node without a leader admitted the whole flood. With 3 shards none was.
+
+## Measured isolation and memory
+
+One machine of 32 vCPUs, with 30% cross-shard, Zipf 0.99 and proofs of 0.2 s. Nodes, provers and generators have cores of their own. Each figure is one run, of 4 to 7 s unless stated, and no answer was wrong.
+
+### Beside a noisy token
+
+`DURATION=7 scripts/noisy-neighbor`: 3 nodes of 4 cores, 12 prover workers, 8 shards, 40 million accounts and 60,000 payments/s. The load uses another token and ignores
+retry hints. No payment was refused and no leader changed. The goal is at most +10%. Without a load, p99 was 462 to 610 ms, and two such
+runs on one cluster differ by up to 9%. A cell with two figures has two runs. Only the figures of +13% and +11% are from the current limit on a step in load; the others precede it.
+
+| Load | Payments' p99, against the mean of that cluster without a load | At ten times the load |
+| --- | --- | --- |
+| 64 callers resend one full batch | +5% | -2% |
+| 200 submit streams that never read | -1% | +10% |
+| 2,000 concurrent full batches | **+13%, +11%** | +8%, **+20%** |
+| 64 requests with two million empty credits | +3% | 0% |
+| 500 statement readers of one account | -1% | -2% |
+| 64 callers cancel a statement after 100 ms | -2% | -1% |
+| 1,024 unread feeds | +4% | +1% |
+| 8 unread exports | +4% | +3% |
+| 400,000 holds with one expiry, on one shard | -1% | +4% |
+
+20,000 full batches can miss the goal, and raise accepted p99 from 5 to over 60 ms. HTTP/2 lets each call send 512 KiB before the node can refuse it, and the node must read and discard that.
+
+### Under a memory cap
+
+Each of 3 nodes has 2 threads and a cgroup, on a machine of 8 cores. All loads above but the holds run at once for 15 s, at ten times their size and each with its own token.
+No node was killed.
+
+| Cap | Accounts | Budget | Peak heap and stacks | Peak of the cgroup, with kernel memory and file cache |
+| --- | --- | --- | --- | --- |
+| 4,096 MiB | 40 million | 3,276 MiB | 2,560 MiB | 2,615 MiB |
+| 1,024 MiB | 4 million | 819 MiB | 688 MiB | 743 MiB |
+| 512 MiB | 2 million | 409 MiB | 403 MiB | 450 MiB |
+
+Eight such tokens saturated those nodes: 1 to 36% of 5,000 payments/s were refused, and their p99 was 3 to 8 s. That was measured on 1a356d4, whose tokens did not share the `waste` limit.

@@ -55,3 +55,37 @@ outlived a repair could have accepted another block's valid record. Reads now ch
 
 Nothing scrubs old segments and runs in the background. Damage there is found when a read, a merge or a copy to a
 peer touches it.
+
+## Measured background work and long runs
+
+A local snapshot is not paced: one of 6.25 million accounts takes a core for 0.9 to 1.3 s, and meanwhile the p99 of storing that shard's blocks
+is 21 to 30 ms instead of 7 to 15 (`BenchmarkBlocksDuringSnapshot` in internal/shard/store).
+
+One run each on separate virtual machines, with nodes of 4 cores, 3 replicas, 0.2 s proofs, 30% cross-shard, random IDs, a skew of 0.99 and no
+location. Nothing was refused and no checked answer was wrong. Longer runs were not made.
+
+| | 12 nodes, 64 shards, 400 million accounts, 600,000/s | 3 nodes, 16 shards, 100 million accounts, 150,000/s |
+| --- | --- | --- |
+| Duration | 6 minutes, after 2 minutes of earlier load | 9 minutes |
+| Prover cores; proof p99 | 88; 536 ms | 24; 398 ms |
+| p99 in the first minute; in later minutes | 1,050 ms; 915–1,087 ms (medians of each second's p99) | 727 ms; 654–704 ms |
+| Worst second | 1,842 ms | 925 ms |
+| A node's `RssAnon`, from the first minute to the last | 4.2–4.4 GiB, rising by 2–7% | 4.2–4.3 GiB, rising by 5% |
+
+One run of 30 minutes on three cores, with sleeping provers, had 3 nodes, 8 shards, 2 million accounts, a location and a retention of 3 minutes. It carried 25,000 payments a second, 96% across shards,
+and 50,000 reads. Nothing was refused and no checked answer was wrong. The figures are means of a node, and the median of each minute's p99. The worst minute had 668 ms, while tests ran on the same cores.
+
+| Minutes | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+| --- | --- | --- | --- | --- | --- |
+| `RssAnon`, MiB; an orderer's | 586; 222 | 585; 233 | 577; 237 | 576; 238 | 578; 238 |
+| Disk, MiB; an orderer's | 700; 394 | 686; 397 | 679; 394 | 688; 396 | 671; 395 |
+| Open files; mappings | 64; 344 | 64; 362 | 64; 356 | 64; 354 | 64; 355 |
+| Final p99, ms | 535 | 530 | 521 | 496 | 511 |
+
+### Memory, open files and start time
+
+| Per replica | |
+| --- | --- |
+| Heap | 16 bytes per account. The leader and a warm successor have 32, or 48 on a shard with fewer than 2 million accounts. A long record adds its size, and 32 bytes on those two. There are also about 3.5 MiB of recent index entries, or up to eight times that on a shard above 15,000 transfers/s. An index of the credits in the inbox and the last 12 blocks takes about 100 bytes for each. A snapshot, a new leader and a new warm successor briefly need a second state, and a merge 2.5 bytes per entry, at most 170 MB. |
+| Open files | One. Tables are memory-mapped, and old segments are opened for each read. |
+| Work at start | One snapshot, and the replay of on average half as many transfers as the shard has accounts. A small shard replays up to about 500,000. With 15.6 million accounts and the files in the page cache, that takes a core for at most 6 s. |

@@ -52,7 +52,7 @@ and 76.44 with ten. Search terms do not repeat, which is why a summary's input h
 
 ## Results
 
-docs/storage.md has the figures. Prefetching 128 blocks at once instead of 64, one round for a page of 100, took the slowest wallet page from 770 to 587 ms
+The last section has the figures. Prefetching 128 blocks at once instead of 64, one round for a page of 100, took the slowest wallet page from 770 to 587 ms
 at 200 million transfers, and from 1,082 to 985 ms at a year's depth.
 
 With an empty cache, a receipt at a year's depth took 206 ms: ten requests in sequence, of which five found the entry and five the block.
@@ -75,3 +75,61 @@ A scan starts with a few concurrent requests and doubles them in each round. At 
 | 32, 128 | 659, 833 | 649, 698 |
 
 A past balance needs one entry and pays for the whole first round, which is why 32 was not taken.
+
+## Measured cold reads and disk space
+
+Time of a cold read on the replica, with 20 ms per request and an empty cache; median and maximum of about 20 reads, each compared
+with its earlier answer. The method is below.
+
+| | 200 million transfers, 160 snapshots | 11,750 small snapshots, as many as in a year |
+| --- | --- | --- |
+| Receipt | 104 ms, 105 ms | 148 ms, 170 ms |
+| A wallet's statement page of 100 entries | 485 ms, 536 ms | 707 ms, 919 ms |
+| A merchant's page | 460 ms, 475 ms | 646 ms, 675 ms |
+| Balance | 273 ms, 278 ms | 401 ms, 439 ms |
+| Evidence of an operation | 167 ms, 168 ms | 253 ms, 274 ms |
+
+A real year has two more levels of block pages than the second column. A receipt reads them beside the index, and a statement after it.
+Refunds add one request per level of spans. The upper levels of both are few objects, which stay in the cache of a node that serves cold reads.
+
+### Disk space
+
+For a plain transfer, at 40 million accounts, 64 shards and 30% cross-shard:
+
+| | Per transfer and replica | Per day at 60,000 transfers/s, 3 replicas |
+| --- | --- | --- |
+| Block log | 40 bytes | 620 GB |
+| Indexes | 44 bytes; about 53 with random IDs | 680 GB; 820 GB |
+| Total | 84 bytes; about 93 with random IDs | 1.3 TB; 1.4 TB |
+
+A reference adds its length, twice if the transfer crosses shards, and an index entry for each party. A block adds about 450 bytes. A snapshot
+takes 16 bytes per short account. Without a location all of this stays.
+
+With a location, only the window stays. A segment or table goes when its newest block is cold, which adds at most 32 MiB and about
+1 GB per index to each replica.
+
+`BenchmarkLongHistory` in test/longhistory runs two shards of 625,000 accounts, with blocks of 1,000 transfers, 30% cross-shard, a
+directory as the location and a window of 3.75 million transfers. It has real stores, and no network or proofs. Averages over eight snapshots,
+on a shared 32-core EPYC virtual machine:
+
+| Transfers in all | 20 million | 100 million | 200 million |
+| --- | --- | --- | --- |
+| Disk per replica | 183 MB | 179 MB | 200 MB |
+| Files and mappings per replica | 15, 12 | 13, 10 | 13, 9 |
+| Open files of the process | 12 | 12 | 12 |
+| Heap of the process, with a cache of 4 MiB | 364 MiB | 377 MiB | 389 MiB |
+
+The disk varies with the ends of segments and tables, and the heap between 364 and 389 MiB. A line through ten such points rises by 0.04 bytes per transfer, or 0.08 per
+transfer of the replica's own shard. The location took 76 bytes per transfer, or 95 with random IDs.
+
+A year at an average of 15,000 transfers/s has 473 billion. Extrapolated from the figures above, with 7 days of retention:
+
+| | Time-ordered IDs | Random IDs |
+| --- | --- | --- |
+| Disks of all nodes, 3 replicas | 2.3 TB | 2.5 TB, and 34 TB more each year |
+| Page cache that the duplicate check needs | None | 3 bytes per transfer and replica: 4 TB more each year |
+| Location | 40 TB a year | 49 TB a year |
+| A shard's part of a restore | Under a second | 50 minutes more each year |
+
+**Random IDs** keep their ID entries on the local disks for ever, at 24 bytes per transfer and replica, and a restore downloads them, at
+0.4 s per million transfers of a shard. Use UUIDv7, as the SDK does. The entry of an ID that is dated in the future stays until that date is cold.

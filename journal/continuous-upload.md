@@ -79,4 +79,50 @@ Of 200 seeds with a location, 3 failed, all with a retention of seconds. Both ca
   compactions. Waiting for them, it stays between 139 and 232 MB.
 - Imported references were not part of the origin, so a restored cluster refused unique references until the operator found `account-ids.csv`. They are now in the backup.
 
-The current figures are in [docs/backup.md](../docs/backup.md#measurements).
+The current figures are in [the last section](#measured-upload-and-restore).
+
+## Measured upload and restore
+
+On one machine with 32 cores of an AMD EPYC, with 40 million accounts, 64 shards, 3 replicas, 30% cross-shard, 0.2 s proofs and a directory as the location.
+
+At 60,000 transfers/s, in three alternate runs of 36 s each (`UP_FLAGS="--history-location DIRECTORY" scripts/benchmark --rate 60000 --warmup 4s --duration 36s`). They are too short to
+include a snapshot, which at this rate follows every 9 minutes and is measured below.
+
+| | Final p99 | CPU of the nodes |
+| --- | --- | --- |
+| Without a location | 1,202 to 1,226 ms, median 1,223 | 151 to 158 s, median 155 |
+| With upload | 1,175 to 1,248 ms, median 1,190 | 155 to 161 s, median 158 |
+
+Each figure below is from one run.
+
+| | Result | Command, after `go test ./test/operations -run NONE -benchtime 1x -timeout 1h` |
+| --- | --- | --- |
+| From final to uploaded, at 60,000 transfers/s, with the uploader's node killed every 15 s | p99 2.1 s, worst 2.4 s | `-bench UploadAndRestore -history-up "--accounts=40000000 --shards=64 --provers=4 --nodes=4 --local-retention=20s" -history-bench "--rate=60000 --duration=80s" -history-kill-every 15s` |
+| Restore from a snapshot, with 800,000 later transfers | first payment after 9 s | the same run |
+| From final to uploaded, at 300,000 transfers/s | p99 1.2 s, worst 1.3 s | `-bench UploadAndRestore -history-bench "--rate=300000 --duration=100s"` |
+| Restore that replays 30 million transfers from the genesis, about the most between two snapshots | first payment after 14 s | the same run |
+| Receipt from SeaweedFS with 20 ms per request and empty caches, on 8 busy cores; 400,000 accounts, 3 million transfers | 145 to 147 ms | `-bench ColdReads -history-up "--accounts=400000 --shards=8 --provers=2" -history-bench "--rate=40000 --duration=75s"` |
+| Statement page of 10 to 23 entries, likewise | 241 to 291 ms | the same run |
+
+These ran on 8 cores of the same machine while it was busy. `-history-s3` selects SeaweedFS, slowed to 20 ms and 60 MB/s per request.
+
+| | Result | Command, likewise |
+| --- | --- | --- |
+| Highest rate of the upload, three runs | a weight of 979,000 to 1,135,000 a second, or 750,000 to 870,000 transfers/s | `-bench UploadBacklog -history-s3 -history-up "--accounts=4000000 --shards=64 --provers=2" -history-bench "--rate=100000 --duration=60s"` |
+| Restore of 40 million accounts from S3, from a snapshot with 2.8 million later transfers | first payment after 15 s | `-bench UploadAndRestore -history-s3 -history-up "--accounts=40000000 --shards=64 --provers=2 --local-retention=20s" -history-bench "--rate=40000 --duration=130s"` |
+| Restore from one node's directory alone, on 3 cores: 30 million transfers in 30,000 blocks; 1 million blocks of one transfer | 20 s and 665 MiB of live heap; 89 s and 161 MiB | In `./internal/tools/survivors`: `-bench RestoreFromOneNode` |
+| An emptied orderer, with a window of about 8,500 blocks, six times at heights from 7,000 to 48,000 | complete after 0.5 to 0.8 s, with 15 to 16 MB each time | `-bench OrdererReplacement -history-up "--accounts=400000 --shards=64 --provers=2 --local-retention=30s" -history-bench "--rate=15000 --duration=200s"` |
+
+An orderer votes before it has copied its window, which at 7 days has 155 million blocks. That size is not measured.
+
+Three snapshots in one run on separate virtual machines: 3 nodes of 4 cores, 16 shards, 10 million accounts, 150,000 transfers/s, 0.2 s proofs, a skew of 0.99
+and SeaweedFS as the location. A snapshot followed every 53 s, and took 4% of the nodes' CPU time on average.
+
+| | Between snapshots | Upload, 12 s | Read-back, 15 s |
+| --- | --- | --- | --- |
+| Each second's p99: median, worst | 811 ms, 889 ms | 794 ms, 865 ms | 808 ms, 839 ms |
+| Cores of all nodes | 3.5 | 4.0 | 3.7 |
+
+An orderer's chain with a retention of 10 minutes at the peak takes 139 to 232 MB, from 63 million to 2 billion transfers (`go test ./internal/ordering/storage -run NONE -bench ChainWithExpiry`).
+
+The read-back uses one connection, for about 76 bytes per transfer and the state. At 60 MB/s, that limits expiry to an estimated 500,000 transfers/s on average.

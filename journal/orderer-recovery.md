@@ -7,7 +7,7 @@ treated as a possible loss. Two requirements pull apart: (a) nothing final is lo
 unreachable, and (b) three intact orderers resume, also when one has just restarted. From inside, the two situations look the same.
 
 The starting sketch: abstain until a *floor* is known, from a leader that a majority confirms, from three fenced peers, from all
-five, or from every node. docs/ordering.md has the protocol that was built. This entry records how it differs and why.
+five, or from every node. The comment of package recovery has the protocol that was built. This entry records how it differs and why.
 
 ## Six holes in the sketch
 

@@ -130,3 +130,37 @@ The next step would be to let a node avoid leading until all of its replicas are
 | For a pending receipt, confirm the height beside the request to the leader | 30 to 60 ms of up to 130 | A second set of rules for a leader's answers. The target's reads are of final payments |
 | Without a local replica, read from the nearer region instead of the leader | 30 ms for some reads from a and b, while a node is down | From c both are as far. That balance p99 is 120 to 180 ms |
 | Heartbeats between the nodes of one zone | By reading the code: a wait of 200 ms every 5 s for the reads of a silent neighbour's shards | They share no shard, so each learns of the other's silence only from a read's timeout. The new peers would also change the comparison of latencies |
+
+## Latency by region
+
+The round trips are 30 ms between a and b, 60 ms between a and c, and 70 ms between b and c. Without the larger TCP buffers, a connection carries at most
+about 50 MB/s over 70 ms. BBR added 50 ms to the final p99, compared with Reno. A leader zone saves its callers about 70 ms.
+
+| Call | Crossings | From a | From b | From c |
+| --- | --- | --- | --- | --- |
+| The receipt of a final payment, or a read at a known height | None | 0 | 0 | 0 |
+| A current balance | A round trip to the ordering majority | 30 ms | 30 ms | 60 ms |
+| The receipt of a pending or unknown payment, or of an open hold | One to the shard's leader, and one from there to the majority | 30 to 120 ms | 30 to 130 ms | 60 to 100 ms |
+| A payment, beyond its block and proof | One to the shard's leader, one from there to the ordering leader, and the commit | 30 to 150 ms | 60 to 160 ms | 90 to 130 ms |
+
+Without region a, every commit and every current balance takes 70 ms. A balance read waits for the election of an ordering leader,
+which takes up to half a second.
+
+`go test ./test/faults -run NONE -bench Regions -benchtime 1x -v -region-rate 1500 -sysctl FILE` runs three regions in network namespaces, and needs root. These
+figures are from one run on 4 cores, with **provers that sleep for 200 ms**, Reno, 12 shards, 6 nodes and 120,000 accounts. The callers
+make 1,500 payments a second, 96% across shards, and 3,000 reads. Nothing was refused, and no answer was wrong.
+
+| p99 in ms | Callers in a | In b | In c |
+| --- | --- | --- | --- |
+| Final | 618 | 630 | 600 |
+| Balance | 53 | 59 | 88 |
+| Receipt | 14 | 16 | 15 |
+| Final in the worst second: a node is paused | 808 | 816 | 885 |
+| The ordering leader is paused | 783 | 803 | 809 |
+| Region a is cut off silently | | 1,095 | 1,162 |
+| Region b | 983 | | 1,048 |
+| Region c | 932 | 919 | |
+| A region returns | 663 | 735 | 694 |
+
+A proof that takes longer than 200 ms adds its excess to every final latency. At a million payments a second, the worst second was 2.7 s after the loss of a region, and 3.3 s while its
+shards returned.

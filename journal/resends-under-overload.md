@@ -37,7 +37,7 @@ and the server reset 28,000 streams in one second. Without resends it also cut t
 
 ## On 32 cores
 
-A node of 4 cores now has three server loops instead of two. That was not measured apart. [The manual](../docs/admission.md#above-the-peak) has the table. At twice the peak with resends, `pollard bench` went from 30,000 final a second to
+A node of 4 cores now has three server loops instead of two. That was not measured apart. [The last section](#above-the-peak) has the table. At twice the peak with resends, `pollard bench` went from 30,000 final a second to
 93,000 without the last row above and 108,000 with it, and is itself seconds late. With the minimal client everything is served.
 
 At a smaller scale, where `pollard bench` has more of the machine, it checked every answer and no leader changed:
@@ -54,3 +54,24 @@ With sleeping provers, no leader changed in two runs of 12 s, and they gave 92,0
 a second. The nodes used 11 of their 12 cores, so that load is at their limit, and the changes of leader probably came from the orderers' shared cores. `pollard bench` at twice the peak then had everything final, at a p99 of 596 ms.
 
 Not tried: admitting no payment from a socket whose queue is older than callers' timeouts, since that work is wasted. Half of the small rig's core went to such payments.
+
+## Above the peak
+
+One machine of 32 vCPUs, with 30% cross-shard, Zipf 0.99 and proofs of 0.2 s. Nodes, provers and generators have cores of their own. Each figure is one run, of 4 to 7 s unless stated, and no answer was wrong.
+
+`scripts/benchmark overload`: 3 nodes of 4 cores, TLS, 8 shards, 40 million accounts, and single JSON calls with two reads for each payment. The generators share the other 20 vCPUs with the provers.
+The goals are 60,000 final payments a second, refusals within 50 ms or flow control, and normal latency 2 s afterwards. Each overload lasted about 10 s. "Resent" means each refusal after 250 ms and each call after 1 s, for up to 5 s.
+
+`pollard bench` saturates those cores when it resends, so some rows use a minimal client, which checks no answers.
+
+| Payments offered | Client | Final | Final p99 | Reads served | Refusal p99 | Normal again after | Leader changes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 120,000/s | Minimal | All | 712 ms | 208,000/s | **186 ms** | 1 s | 0 |
+| 120,000/s, resent | Minimal | All | 658 ms | All | **51 ms** | At once | 0 |
+| 120,000/s, resent | `pollard bench`, 3.7 s late | 108,000/s | 5.0 s | 236,000/s | | **4 s** | 0 |
+| 240,000/s | Minimal | 203,000/s | 1.0 s | 86,000/s | **296 ms** | 2 s | 0 |
+| 240,000/s, resent | Minimal | 103,000/s, **falling to 0 on two nodes** | 5.1 s | 33,000/s | 1.0 s | **Not within 5 s** | **6** |
+
+With provers that sleep, which leaves the clients more cores, no leader changed. `pollard bench` then had all of 120,000/s final at a p99 of 596 ms, with resends. The last row gave 92,000/s and 193,000/s in two runs.
+
+`scripts/overload` measures batches: a node with one core finalized 202,000 of 600,000 offered a second, and its stream's excess waited 5 s at the caller.

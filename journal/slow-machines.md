@@ -114,3 +114,15 @@ The other had snapshot chunks of 500 bytes and 8 retained entries, and a node ne
 With one block per proof, slow provers cannot keep up with these seeds' load, and 3 of 200 refused every probe for 90 s while their chains grew. The slow seeds therefore leave that limit out.
 A leader whose loop is saturated but which still sends messages keeps its leadership for long, since its own ticks decide the handover.
 The uploader still gives a remote replica a fixed 2 s for bodies, so over longer round trips the upload of history falls behind.
+
+## The resulting rules
+
+| Observation | Effect |
+| --- | --- |
+| A node's **step**: its round trip to the ordering majority, with a margin, plus a write to its disk. At most 8 s | Proposals, confirmed reads, `wait_timeout` and `chain_down` wait at least 8 steps, a new leader gets 4, and resends 1 to 3 |
+| Most peers have repeatedly been silent beyond the longest normal timeout | The timeouts of all peers double each time, up to 8 s, until 10 s pass without such a silence |
+| A handshake gets no bytes for 3 s, or a connection none for 1.5 s | It is replaced. Both timeouts double, up to 8 times their value, until 10 s of timely acknowledgements |
+| Either end of a connection waits for a core | Its timeouts are at least 8 such waits |
+
+Processes connect over round trips of up to 3 s. In the simulator, every payment becomes final with links of 1 s each way, or with
+fsyncs of 1.2 s. On still slower machines every shard progresses, but refuses part of its load.

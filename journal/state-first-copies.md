@@ -1,7 +1,7 @@
 # Copying a new replica's state before its history
 
 **Problem.** A copy took every file of a store, and the new replica stored no new block until it ended. A shard of the national target has 250 MB of state and
-700 GB of history. At the 82 to 200 MiB/s that copies have [reached](../docs/storage.md#replacing-a-node), that is 1 to 2.3 hours for each shard, during which the next failure stops it.
+700 GB of history. At the 82 to 200 MiB/s that copies have [reached](#replacing-a-node), that is 1 to 2.3 hours for each shard, during which the next failure stops it.
 
 Options without numbers were compared on paper.
 
@@ -116,3 +116,27 @@ One of 500 seeds reported a damaged replica as stalled. It was copying 6 MB in t
 ## Open
 
 A damaged replica still takes the whole copy, during which it stores no new block. Its files may hold the only intact copy of a block, so the operator decides whether to delete them.
+
+## Replacing a node
+
+With the state first, a node 60 ms from its sources stored new blocks of 8 shards of 15.6 million accounts after 44 s at 15,000 payments/s, and p99 did not rise. At a million a second on separate machines,
+only 3 of its 8 replicas did after 73 s, which **misses the goal of 60 s**: a copy yields to delays on the links and on the node (method). The rest of this section is about whole copies.
+
+One of three nodes was emptied twice, in the cluster that measured snapshots, and copied about 2 GB each time. Its disk wrote 214 MiB/s,
+and the links from its two peers carried 213 and 60 MiB/s.
+
+| | First copy | Second copy |
+| --- | --- | --- |
+| Rate while both peers sent | 164–180 MiB/s | 179–200 MiB/s |
+| Average until the last store was installed | 82 MiB/s | 96 MiB/s |
+| Each second's p99 until leadership had returned: median, worst. Before, 811 and 889 ms | 780 ms, 922 ms | 783 ms, 850 ms |
+
+Those copies took their sources in rotation. The present choice, below, gave 86 and 167 MiB/s for 0.4 and 0.7 GB on similar links, against 129 and 101 in rotation.
+With 6.25 million accounts per shard, the return of leadership raised the worst second's p99 by 15%.
+
+Each shard copies from one peer, with one chunk in flight, which is up to eight times larger between regions. A faster peer gets more of the shards, and a copy yields to its source's other traffic, down to about 2 MB/s.
+A copy does not change its source, so the last one from a slow peer sets the total time. In network namespaces, at 60,000/s, one source had a link of 250 Mbit/s and needed
+more than half of it for payments. Three copies of 0.7 to 1.7 GB averaged 37 to 84 MiB/s, with no refusal and a worst second of 1.2 to 1.8 s, against 1.2 s without a copy.
+
+A slow link carries each chunk, body, chain snapshot and page of chain records once. If one is late, its receiver sends a probe that the source answers behind
+the data, and asks again only if that answer comes first. After 5 to 10 s without data it starts again, and that timeout doubles.

@@ -14,7 +14,7 @@ import (
 // Rule names a guarantee that a record can violate.
 type Rule string
 
-// The rules. docs/guarantees.md maps the promises to them.
+// The rules. Package faults maps the promises of docs/guarantees.md to them.
 const (
 	RuleFinality        Rule = "finality"        // An outcome is in the chain, at its receipt's height, permanently.
 	RuleChain           Rule = "chain"           // All readers see one sequence of blocks, each extending its shard.

@@ -7,7 +7,7 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-// The cap on a shard's unordered blocks in docs/architecture.md is those of two proof times plus backlogMargin.
+// The cap on a shard's unordered blocks in package leader is those of two proof times plus backlogMargin.
 const (
 	blockInterval = 250 * time.Millisecond
 	backlogMargin = 25

@@ -1,4 +1,4 @@
-// Package longhistory measures what the length of the history costs a node. docs/storage.md has the figures.
+// Package longhistory measures what the length of the history costs a node. journal/cold-history.md has the figures.
 package longhistory
 
 import (

@@ -1,4 +1,3 @@
-// Package datadir gives one process exclusive use of a data directory that belongs to it.
 package datadir
 
 import (

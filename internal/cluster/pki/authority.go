@@ -1,5 +1,3 @@
-// Package pki issues and loads the certificates of a cluster. Keys are ECDSA P-256, because browsers
-// do not accept Ed25519 certificates.
 package pki
 
 import (

@@ -1,8 +1,3 @@
-// Package admission decides which calls and operations a node takes, so that no token can slow another's
-// payments and no mix of calls exceeds the node's memory.
-//
-// Policy makes the decisions. It performs no I/O and reads no clock. A Call applies them to one API call, and
-// reaches the handlers through their context. journal/api-admission.md has the measurements.
 package admission
 
 import (

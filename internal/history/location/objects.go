@@ -1,9 +1,3 @@
-// Package location is the format of a backup or history location, with its readers and its writer.
-//
-// A location holds immutable objects that are named by their SHA-256 hash, and for each generation a sequence of numbered
-// manifests. A manifest describes the whole location at one height, and is created only if its number is free. That
-// conditional write orders the writers of one generation, and that of a Successor orders the generations. A writer that
-// loses leaves only objects that no manifest lists. docs/backup.md describes the objects.
 package location
 
 import (

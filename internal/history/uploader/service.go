@@ -1,17 +1,3 @@
-// Package uploader moves a cluster's history to its location, and decides what may be deleted locally. Every node
-// runs the same parts, on one loop:
-//
-//	monitor   reads the newest manifest, and compares it with the chain
-//	watch     reads the successor object, and seals the chain if a restored cluster has replaced this one
-//	upload    writes blocks and manifests, on the node that wrote the last one
-//	backlog   tells the location of the final blocks that a stalled upload has not delivered
-//	round     collects a snapshot of every shard from the replicas, which an exporter on each node serves
-//	verifier  reads all of that back on another host, and records it on the chain
-//	expiry    raises the cold height, below a verified snapshot and behind the retention
-//	removal   deletes the manifests that are far below the verified one
-//
-// No role is elected. The conditional write of a manifest and the compare-and-swap of the configuration make it safe
-// for several nodes to act at once, and a delay by rank makes that rare. Only CheckProposal is on a payment's path.
 package uploader
 
 import (

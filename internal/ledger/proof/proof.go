@@ -1,6 +1,3 @@
-// Package proof creates and verifies the proof of a run of blocks: a verifiable delay function of their
-// header hashes, signed by a prover. The delay function shows effort. Only the signature says that the
-// blocks are correct, so a caller signs nothing that it has not re-executed.
 package proof
 
 import (

@@ -1,6 +1,3 @@
-// Package state holds the state of a shard and its transition function. The leader (Builder), the
-// replicas (State.ApplyBody), the provers (VerifyBlock) and the audit (Builder.ReplayBlock) all run
-// the same function. The package is pure: it reads no clock and starts no I/O.
 package state
 
 import (

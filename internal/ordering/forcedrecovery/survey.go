@@ -1,12 +1,3 @@
-// Package forcedrecovery resumes the chain without processes that the operator declares lost, which overrides the rule that a
-// recovery of the orderers hears every node. One node coordinates an attempt:
-//
-//  1. Survey. It asks every orderer and node for its state, and each of them probes the named processes. Nothing changes.
-//  2. Fence. Every survivor stores the retirements and enters a new term range. A second round shows that all fences held at once.
-//  3. Append. As the leader of that term, the coordinator adds one entry to the longest log, which starts a new generation.
-//  4. Adopt. Every orderer takes that entry as its required position, so it precedes whatever a later leader orders.
-//
-// An attempt that ends early can be repeated. docs/ordering.md describes the protocol, and model/forced_recovery.pml checks it.
 package forcedrecovery
 
 import (

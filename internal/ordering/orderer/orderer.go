@@ -1,6 +1,3 @@
-// Package orderer is one member of the ordering group. It replicates commands with raft, applies them
-// with package chain, stores the chain and streams it to the nodes. docs/ordering.md describes the
-// protocol.
 package orderer
 
 import (

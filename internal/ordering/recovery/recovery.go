@@ -1,5 +1,3 @@
-// Package recovery protects raft from an orderer's disk that has lost votes or entries, or holds a wrong state.
-// docs/ordering.md describes the protocol, and model/recovery.pml checks it.
 package recovery
 
 import (

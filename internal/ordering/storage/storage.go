@@ -1,6 +1,3 @@
-// Package storage keeps an orderer's raft log and chain in two Pebble databases, so that a compaction of
-// the chain never stalls the log. Every method blocks on the disk and is safe for concurrent use. An
-// error that wraps ErrCorrupt means damaged data.
 package storage
 
 import (

@@ -1,8 +1,3 @@
-// Package version names this release and the cluster versions that it can run.
-//
-// A cluster version is one number for every stored format and peer message. The chain records the active one. A
-// release writes and sends only what the active version allows, so processes of adjacent releases run together, and
-// each can return to the earlier release until the next version is activated. docs/upgrades.md has the rules.
 package version
 
 import (
@@ -17,9 +12,9 @@ const (
 	// Max is the newest cluster version that this release understands. A new cluster starts in it.
 	Max = 5
 
-	// V4 is the first cluster version with the rules that docs/upgrades.md lists for it.
+	// V4 is the first cluster version with block.Format4.
 	V4 = 4
-	// V5 is the first cluster version with the rules that docs/upgrades.md lists for it.
+	// V5 is the first cluster version with the rules that the package comment lists.
 	V5 = 5
 )
 

@@ -1,8 +1,3 @@
-// Package dispatcher obtains the proofs of a node's sealed blocks from the shared pool of provers. Package prover describes the protocol.
-//
-// A queuedBlock waits in a run, which is packed anew until a worker is offered (runs.go, assignment.go). The run then becomes a job,
-// with one attempt for each prover that works on it (job.go, attempt.go). Ticks assess the provers and the attempts, and a job whose
-// attempts are all overdue, stalled or lagging waits for a worker again. The first verified proof ends it (result.go).
 package dispatcher
 
 import (

@@ -1,12 +1,3 @@
-// Package leader is the tentative state of one epoch of a shard: it admits and executes operations, seals them into
-// blocks, and follows each block through replication, proving and ordering.
-//
-// It is a state machine without I/O, goroutines or clocks. Its owner updates Conditions, calls one method, and carries
-// out the effects that TakeReady returns; their results come back through the Handle methods. No call does more than a
-// bounded amount of work. The rest is resumed by Continue, between the owner's other tasks.
-//
-// A Leader is discarded whole when its epoch ends, and is never rebuilt within an epoch. So an epoch and a block number
-// identify one block for ever, which lets any node learn the fate of a pending receipt from the chain alone.
 package leader
 
 import (

@@ -1,13 +1,3 @@
-// Package store holds the final state of one shard replica. The append-only block log is the source of
-// truth. The indexes and the state snapshot derive from it and never run ahead of it:
-//
-//	cold number <= snapshot number <= indexed number <= newest durable commit <= tip
-//
-// The blocks up to the cold number, and their index entries, are read from the history location (cold.go), or are
-// missing (state_only.go).
-//
-// Methods that change the store, HasBody and ListSavedBodies must be called on its loop and never wait for
-// the disk. The other methods are safe from any goroutine. docs/storage.md describes the files.
 package store
 
 import (

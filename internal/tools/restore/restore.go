@@ -1,4 +1,3 @@
-// Package restore creates a new cluster that continues the chain of a backup and of surviving data directories.
 package restore
 
 import (
