@@ -20,8 +20,10 @@ const locationHelp = `
 
 A location is a directory or s3://BUCKET/PREFIX. S3 takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
 and optionally AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL, from the environment.
-For temporary credentials, set AWS_WEB_IDENTITY_TOKEN_FILE, AWS_SHARED_CREDENTIALS_FILE, AWS_PROFILE or
-AWS_CONTAINER_CREDENTIALS_FULL_URI instead of the key.`
+For credentials that are refreshed, set one of these instead of the key. The first that is set applies:
+  AWS_WEB_IDENTITY_TOKEN_FILE, with AWS_ROLE_ARN and optionally AWS_ENDPOINT_URL_STS
+  AWS_SHARED_CREDENTIALS_FILE or AWS_PROFILE
+  AWS_CONTAINER_CREDENTIALS_FULL_URI or AWS_CONTAINER_CREDENTIALS_RELATIVE_URI`
 
 func init() {
 	command := &cobra.Command{

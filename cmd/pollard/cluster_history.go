@@ -22,8 +22,8 @@ import (
 const (
 	retentionUsage = "how long history stays on the local disks, such as 12h or 7d"
 
-	noBackupNotice = "This cluster has no backup, and its disks grow by about 73 bytes per transfer and replica until they are full:\n" +
-		"1.1 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
+	noBackupNotice = "This cluster has no backup, and its disks grow by about 84 bytes per transfer and replica until they are full:\n" +
+		"1.3 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
 )
 
 // locationValue is a location in its normal form.

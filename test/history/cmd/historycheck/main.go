@@ -19,7 +19,7 @@ var (
 	configPath     = flag.String("client-config", "client.json", "the cluster's client.json, with an admin token")
 	duration       = flag.Duration("duration", time.Minute, "duration of the workload; SIGINT or SIGTERM ends it earlier")
 	healTimeout    = flag.Duration("heal-timeout", 3*time.Minute, "timeout for the preparation, and for the reads after the workload")
-	fundingAccount = flag.Uint64("funding-account", 1, "the account that pays at most 6,100 to the workload's new accounts, once")
+	fundingAccount = flag.Uint64("funding-account", 1, "the account that pays 100 to each of the workload's new accounts, once")
 	recordPath     = flag.String("record", "history.json.gz", "the file for the record")
 	isCheckOnly    = flag.Bool("check-only", false, "check an existing record and call no cluster")
 )
