@@ -1,5 +1,3 @@
-// Package gateway serves the public API of a node. It authenticates and admits each call, and passes it
-// to the subpackage that implements the method. It holds no ledger state.
 package gateway
 
 import (

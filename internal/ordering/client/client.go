@@ -1,9 +1,3 @@
-// Package client is a node's client of the orderers. It follows the chain through one orderer at a
-// time, submits commands, confirms reads, and tells a recovering orderer what the node has exposed.
-//
-// Client connects parts that each own their state and run on its one loop. routes judges the orderers by their heartbeats.
-// stream receives the chain, and exposes it once positionFile has made that fact durable. proposer resends commands, reads
-// confirms heights, and queries fetch old entries. ledgerClock and healthState publish results to other goroutines.
 package client
 
 import (

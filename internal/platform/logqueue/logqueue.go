@@ -1,4 +1,3 @@
-// Package logqueue keeps a slow, full or closed log output from delaying the process that logs.
 package logqueue
 
 import (
