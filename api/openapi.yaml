@@ -217,6 +217,12 @@ components:
           description: |-
             What has counted against each limit in the last period in which anything has: a day such as 2030-01-31, or a month
              such as 2030-01. The credits leave out incoming.
+             An amount counts only while a limit of its kind applies. Removing the account's own limit clears the sum, unless its
+             profile has that limit too. A credit counts when the payee's shard consumes it, and a debit when it is executed. A debit
+             that is ordered in a later day or month counts there too, up to the earlier sum, even if the account had no limit when it
+             ran; such a hold can stay in the later sum after it has ended. So an account's first debit of a period waits for up to 3 s
+             until its shard's earlier blocks are ordered. After a change of leader or of the UTC offset it also needs the period's
+             first blocks, which may be in the history location.
           pattern: ^[0-9]+$
           title: daily_debits
           type: string
@@ -634,6 +640,13 @@ components:
       type: object
     pollard.v1.CloseAccountsRequest:
       additionalProperties: false
+      description: |-
+        Receipts, reads, evidence and the feed show a closure only once no shard's leader can miss it, so no payment that is sent
+         afterwards arrives. While any shard has no leader that takes 11 s: until then the receipt is STATUS_UNKNOWN, and a read with
+         an earlier deadline fails with unavailable.
+
+         Captures of earlier holds still pay a closed account. If a forced debit leaves it in debt, a forced transfer or refund from
+         its own shard repays at most that debt, and a larger one is rejected as account_closed.
       properties:
         changes:
           description: From 1 to 8,192 elements.
@@ -715,6 +728,7 @@ components:
       type: object
     pollard.v1.CreateAssetRequest:
       additionalProperties: false
+      description: The code and the scale are permanent.
       properties:
         code:
           description: With genesis, the call gives a code and a scale to a genesis asset that has no code.
@@ -763,7 +777,10 @@ components:
       additionalProperties: false
       properties:
         transfers:
-          description: From 1 to 8,192 elements.
+          description: |-
+            From 1 to 8,192 elements.
+             A transfer runs only after each earlier one of its payer is recorded or can never run. After a drop, a temporary refusal or
+             an unknown payer, none of that payer's later ones runs. A linked group counts for all of its payers.
           items:
             $ref: '#/components/schemas/pollard.v1.Transfer'
           title: transfers
@@ -1016,6 +1033,7 @@ components:
           title: generation
           type: integer
         height:
+          description: It is 0 for a time before the first block.
           pattern: ^[0-9]+$
           title: height
           type: string
@@ -1078,7 +1096,9 @@ components:
           title: account
           type: string
         cause:
-          description: 'For a freeze or an unfreeze: the caller''s cause, from 0 to 15. An account is frozen while any cause is set.'
+          description: |-
+            For a freeze or an unfreeze: the caller's cause, from 0 to 15. An account is frozen while any cause is set.
+             An imported freeze, and one from before cluster version 5, has cause 0.
           title: cause
           type: integer
         id:
@@ -1629,6 +1649,8 @@ components:
           description: |-
             Selects this payee's evidence, which shows no other payee and no total. The call fails with
              failed_precondition if an earlier release wrote the block in a format that cannot give it.
+             That is format 1, and format 2 for a split with several payees. It fails with not_found if to is no payee; a cancelled ID,
+             and a capture that found no hold or was rejected before format 4, may record none, and then take any.
           pattern: ^[0-9]+$
           title: to
           type: string
@@ -1657,7 +1679,9 @@ components:
           title: allow_unknown_hold_ending
           type: boolean
         keys:
-          description: From 1 to 8,192 elements.
+          description: |-
+            From 1 to 8,192 elements.
+             Without the read scope, a key outside the token's payers is refused as permission_denied.
           items:
             $ref: '#/components/schemas/pollard.v1.TransferKey'
           title: keys
@@ -1975,7 +1999,9 @@ components:
             - string
             - "null"
         fromHeight:
-          description: The oldest height to include. It may be at most 1 above the newest, which gives an empty statement.
+          description: |-
+            The oldest height to include. It may be at most 1 above the newest, which gives an empty statement.
+             A greater one fails with invalid_argument beside height, and otherwise with out_of_range.
           pattern: ^[0-9]+$
           title: from_height
           type: string
@@ -2009,7 +2035,10 @@ components:
           title: page_token
           type: string
         reference:
-          description: Lists only the entries with exactly this reference.
+          description: |-
+            Lists only the entries with exactly this reference.
+             Texts are compared as bytes, so use one Unicode form. Blocks from before format 3 are indexed only by UUIDv7, so any other
+             search reads all of the account's blocks among them; from_height skips those.
           title: reference
           type:
             - string
@@ -2161,6 +2190,7 @@ components:
       description: |-
         LossEvent says that the events of one shard from first_height on have changed, because the operator has discarded lost blocks. A
          consumer that had read them before must remove what it has derived from them, and read them again.
+         The event starts each replaced block and the shard's next one, and is always the first of its response.
       properties:
         firstHeight:
           pattern: ^[0-9]+$
@@ -2228,6 +2258,9 @@ components:
           description: |-
             The reference names one account in the whole ledger: if it already does, that account is returned, whatever
              the placement. The identity is then the reference, and id is not used.
+             If that account differs in asset or treasury, or was created with another code, the request is a conflict. A new reference
+             takes two blocks instead of one. The reference of an account that was created without this field is not unique until
+             LoadReferences has loaded it. Unicode forms that named different accounts before cluster version 4 keep them.
           title: unique
           type: boolean
       title: NewAccount
@@ -2445,7 +2478,10 @@ components:
       description: Receipt is the answer about one operation.
       properties:
         account:
-          description: The new account of a final creation, the account that a refusal is about, or the payee that a rejection is about.
+          description: |-
+            The new account of a final creation, the account that a refusal is about, or the payee that a rejection is about.
+             With the refusal linked_operation_failed, it is an unknown payer that is linked to this transfer or to an earlier one that
+             this one must follow.
           pattern: ^[0-9]+$
           title: account
           type: string
@@ -2468,6 +2504,10 @@ components:
              request. It equals height unless another shard could remove the cause, as a credit does. Before cluster version 5, a
              rejection with such a cause has none. A final transfer with up_to has it if it paid less than its amount: a read at that
              height shows no more available.
+             It can differ from height for insufficient_funds, exceeds_debt_limit, account_not_empty, payment_not_found and
+             unknown_account; for a linked transfer, add the effect of the group's earlier members. Any other cause held at the
+             operation's position in its block. linked_operation_failed has the value of the member that failed, or its own height if
+             that member failed on another shard.
           pattern: ^[0-9]+$
           title: as_of_height
           type: string
@@ -2533,9 +2573,10 @@ components:
              payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
              account_closed, account_not_empty, unknown_account, asset_mismatch, account_range_full, exceeds_credit_limit.
              Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
-             account_closed, linked_operation_failed, amount_missing.
+             account_closed, linked_operation_failed, amount_missing, partly_lost.
              Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
              rate_limited.
+             STATUS_UNKNOWN has in_escrow for a linked transfer whose amount awaits its group.
           title: reason
           type: string
         refundedAmount:
@@ -2983,7 +3024,9 @@ components:
           title: daily_debit_limit
           type: string
         id:
-          description: A UUID that the caller chooses. A resend changes nothing while the id is among the last 256 of this call and of SetUtcOffset.
+          description: |-
+            A UUID that the caller chooses. A resend changes nothing while the id is among the last 256 of this call and of SetUtcOffset.
+             Other fields under such an id fail with already_exists.
           title: id
           type: string
         maxBalance:
@@ -3028,7 +3071,10 @@ components:
           title: id
           type: string
         utcOffset:
-          description: From -12:00 to +14:00, such as +08:00.
+          description: |-
+            From -12:00 to +14:00, such as +08:00.
+             A change never ends a period early: a sum lasts until the latest end of the period of any amount in it, so the day of the
+             change can be up to 26 hours longer.
           title: utc_offset
           type: string
       title: SetUtcOffsetRequest
@@ -3187,7 +3233,10 @@ components:
       type: object
     pollard.v1.SubmitTransfersRequest:
       additionalProperties: false
-      description: SubmitTransfersRequest is one batch. Batches are submitted in stream order and complete in any order.
+      description: |-
+        SubmitTransfersRequest is one batch. Batches are submitted in stream order and complete in any order.
+         An empty or oversized batch ends the stream once the open batches are answered. A resend must keep the batch's order, and
+         have every member of a linked group, also one that has its outcome. Resending the whole batch is always safe.
       properties:
         batchId:
           description: Any number. The batch's responses repeat it.
@@ -3252,6 +3301,8 @@ components:
           description: |-
             The elements that the token may read per second on each node, and separately the operations that it
              may submit. 0 means no limit.
+             The burst is one second of the rate. Of a larger batch, the first operations run and the others are refused. A page of
+             entries, holds or raw blocks has at most 5 seconds of the rate.
           pattern: ^[0-9]+$
           title: rate_limit
           type: string
@@ -3374,11 +3425,14 @@ components:
           description: |-
             For a diverted payment: the one of its payer and payee that is neither from nor to. A release or a return needs it only if
              several diversions have payment_id and to.
+             Without it, such a request is rejected as exceeds_payment.
           pattern: ^[0-9]+$
           title: counterparty
           type: string
         credits:
-          description: The 1 to 64 payees of a split or a capture. One with amount 0 is left out. Without a kind, setting it implies KIND_SPLIT.
+          description: |-
+            The 1 to 64 payees of a split or a capture. One with amount 0 is left out. Without a kind, setting it implies KIND_SPLIT.
+             At least one must be positive, and an amount beside them must equal their sum.
           items:
             $ref: '#/components/schemas/pollard.v1.Credit'
           title: credits
@@ -3388,6 +3442,7 @@ components:
           description: |-
             From this ledger time on, execution rejects the operation with reason "expired". A hold is also
              released at this time. The resolution is one microsecond. A void and an adjustment have none.
+             It is compared with the time at which the operation's block was opened. A hold without it never expires.
           title: expires_at
         externalId:
           description: |-
@@ -3411,7 +3466,9 @@ components:
           title: hold_id
           type: string
         id:
-          description: A UUID that the caller chooses. Time-ordered UUIDs (version 7) are the cheapest to index.
+          description: |-
+            A UUID that the caller chooses. Time-ordered UUIDs (version 7) are the cheapest to index.
+             It must not be the nil UUID. It may have either letter case, all its hyphens or none, braces, or the prefix urn:uuid:.
           title: id
           type: string
         keepOpen:
@@ -3427,6 +3484,15 @@ components:
           description: |-
             This transfer and the next one of the request succeed together or are both rejected. A group has up to 64
              transfers. One whose payer is on another shard than the first payer must be a transfer or a split. Always resend a group whole.
+             The member that fails has its own reason, and the others have linked_operation_failed. If a member's ID has already ended,
+             the others are rejected, unless the group is refused for another cause. A group is refused as invalid if a member captures,
+             adjusts, voids or refunds another, or if two refund one payment from one account. Once a member is refused, neither the
+             node nor an SDK resends the group: if a failover then drops the others, they end as STATUS_UNKNOWN.
+
+             A member whose payer is on another shard than the first payer cannot have up_to. Its receipt, evidence and trace have the
+             block in which the group was decided, or a block of its own shard if it was rejected there. If its payee is closed while it
+             is in escrow, it is rejected as linked_operation_failed with that account. Its payer's later transfers in the request run
+             once it is in escrow, and those of the other payers wait for the group's outcome.
           title: linked
           type: boolean
         paymentId:
@@ -3451,12 +3517,16 @@ components:
           description: |-
             For KIND_TRANSFER without credits: pays what the payer has available, at most amount. That may be 0, and never uses an
              overdraft. The receipt's amount says what was paid.
+             In a linked group it pays what the earlier members have left, and its as_of_height describes the payer before the group. A
+             lookup's transfer has the requested amount, and evidence has the difference as its shortfall.
           title: up_to
           type:
             - boolean
             - "null"
         wholeHold:
-          description: 'For a capture without amount and credits: pays the whole hold. Without it, such a capture is refused as amount_missing.'
+          description: |-
+            For a capture without amount and credits: pays the whole hold. Without it, such a capture is refused as amount_missing.
+             If its ID has ended, it gets that outcome instead.
           title: whole_hold
           type:
             - boolean
@@ -3614,7 +3684,9 @@ components:
           title: accounts
           type: array
         cursor:
-          description: The cursor of the last response that the caller has processed. It is valid on every node.
+          description: |-
+            The cursor of the last response that the caller has processed. It is valid on every node.
+             Another chain refuses it with invalid_argument, and one whose restore has lost its height with failed_precondition.
           title: cursor
           type: string
         fromHeight:
@@ -3646,6 +3718,8 @@ components:
       description: |-
         WatchTransfersResponse holds the events of whole blocks. The first response has only a cursor, and
          so has one response a second while there are no events.
+         A binary response fits gRPC's default limit of 4 MiB, except for a block full of limit changes from before cluster version 4,
+         which needs 5 MiB. A node that loses the ordering majority ends its streams with unavailable.
       properties:
         cursor:
           title: cursor
@@ -3704,7 +3778,9 @@ paths:
         - AdminService
   /pollard.v1.AdminService/CreateToken:
     post:
-      description: The new token must be within the caller's scopes and payers, and must not outlive it.
+      description: |-
+        The new token must be within the caller's scopes and payers, and must not outlive it.
+         It cannot exceed the caller's rate limit or have a revoked name. An admin token without payers or an expiry is exempt.
       operationId: AdminService_CreateToken
       parameters:
         - in: header
@@ -4026,9 +4102,10 @@ paths:
   /pollard.v1.AdminService/RevokeToken:
     post:
       description: |-
-        Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
-         admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
-         operations, which takes 10.5 s if a node does not answer.
+        At a revocation or an expiry, an open unary submission ends with its receipts so far, another unary change with
+         unavailable, and a read or a stream with unauthenticated. A node that is cut off from the orderers refuses submissions
+         after 10 s, and every call about 2 s after another node has a newer configuration. One that reaches no process still serves
+         reads of the heights that it has, all of which precede the revocation.
       operationId: AdminService_RevokeToken
       parameters:
         - in: header
@@ -4054,7 +4131,12 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
-      summary: RevokeToken
+      summary: |-
+        Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
+         admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
+         operations, which takes 10.5 s if a node does not answer.
+         Behind nginx, give it a deadline below 10 s. A repeat succeeds, until 256 later revocations make it not_found. Either
+         answer cancels an abandoned CreateToken of that name that has Pollard-Config-Version.
       tags:
         - AdminService
   /pollard.v1.AdminService/SealChain:
@@ -4563,8 +4645,8 @@ paths:
   /pollard.v1.LedgerService/FreezeAccounts:
     post:
       description: |-
-        Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
-         but can be voided and do expire. Scope: account_control.
+        Blocks the debits of accounts. Credits still arrive. Open holds stay open: only force captures them,
+         but they can be voided and do expire. Scope: account_control.
       operationId: LedgerService_FreezeAccounts
       parameters:
         - in: header

@@ -1,5 +1,17 @@
 // Package client is the Go SDK of the Pollard ledger. A Client sends each operation to the leader of
 // its shard, merges concurrent calls into batches, and resends across failures under the same ID.
+//
+// A lone call is sent at once, and a busy stream pauses for 0.25 to 1 ms between batches. Concurrent GetAccount and GetTransfer
+// calls share requests. A merged read without an answer after 250 ms is repeated for each shard apart, so that a stalled shard
+// does not delay the others.
+//
+// The client probes a node that owes answers after 60 ms of silence, and leaves it after 150 to 300 ms if another node answers.
+// It also leaves a node whose height stays behind for about 1.5 s, and one that does not lead the shard and gives no outcome
+// within 10 s. A node that is over 10 ms farther than the nearest gets only the payments of the shards that it leads.
+//
+// A resend keeps each payer's order: a dropped transfer goes ahead of its payer's later ones, and a refused one waits until the
+// earlier ones have their outcomes. If a payer does not exist, its later transfers are not resent, nor are those of the payers
+// that are linked to it. After an attempt whose outcome is in doubt, the client never reports StatusRefused.
 package client
 
 import (

@@ -51,3 +51,5 @@ The model had a mistake that its scenarios did not reach. It did not lower the c
 
 `BenchmarkBlock` with 625,000 accounts and 1,500 plain transfers, on one core of an idle AMD EPYC, six alternating runs each: a block took 6.13 ms before and 6.14 ms after (medians; 5.95 to 8.15, and 5.94 to 6.68).
 Its execution alone rose from 369 to 379 ns a transfer. On a busy machine, 30 pairs differed by −3% in their minima and by +3% in their medians, which decided nothing.
+
+With 0.2 s proofs, a sweep of an account with 20 debits and 40 credits a second took 0.5 to 0.8 s, and each of eight concurrent ones 2 to 4 s.

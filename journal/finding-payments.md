@@ -20,7 +20,7 @@ A payee does not know the payer, which is half of the ID index's key. An entry p
 the 3 bytes that a plain transfer may grow by. But the ID index already sorts UUIDv7s by their time, so the ID itself selects the blocks
 of one quarter of a second. Only references, other IDs and a capture's hold get entries, once per block.
 
-The price is that a search by UUIDv7 decodes about three blocks where one by reference decodes one. The [figures](../docs/history.md#finding-a-payment)
+The price is that a search by UUIDv7 decodes about three blocks where one by reference decodes one. The [figures](#cost)
 hardly depend on the history. Blocks of earlier releases are not indexed again, since many may be only in a history location.
 
 ## Unique references
@@ -39,3 +39,16 @@ one reservation per account. It writes a sorted table of 24 bytes per account in
 
 `ListHolds` scans the shard's open holds, and returns at once for an account that holds nothing. An index by payer would cost memory
 for each hold on every replica. The scan takes 0.19 ms with 70,000 holds on a shard, and yields to commits every 16,384.
+
+## Cost
+
+Time in the replica, for a merchant that gets 1,000 payments a block, on a 32-core AMD EPYC with a warm page cache
+(`go test ./internal/shard/query -run '^$' -bench PaymentReads -merchant-blocks 10000`, one run of 500 reads):
+
+| Read | 10,000 payments | 10 million payments |
+| --- | --- | --- |
+| Search by reference | 1.1 ms | 1.2 ms |
+| Search by UUIDv7; by another ID | 2.7 ms; 1.0 ms | 3.5 ms; 1.2 ms |
+| A lookup's transfer and caller | 7 µs | 21 µs |
+| Refunded total of a payment with 70 and 70,000 refunds | 6 µs | 29 µs |
+| `ListHolds`, with 70 and 70,000 open holds on the shard | 9 µs | 189 µs |

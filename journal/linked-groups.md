@@ -69,3 +69,5 @@ to a replica's commit, before and after, on one core of a busy machine.
 
 Earlier runs of the linked pairs ranged from -1% to +5%. A transfer with a code was 15% slower at first, because each encoding visits every row of the table of tagged fields. It now skips the seven rows of escrows,
 and **is still 5 to 7% slower**; the fields are 56 bytes larger, and are copied by value. The throughput of groups across shards was not measured; [the outside check](outside-check-of-groups-and-holds.md#times) has their latency.
+
+With 0.2 s proofs on a quiet cluster, a group across shards took 0.75 s, and a group on one shard 0.3 to 0.5 s.

@@ -27,7 +27,10 @@ func init() {
 		Short: "Offer open-loop load, measure it and check every answer",
 		Long: "Offer open-loop load, measure it and check every answer.\n\n" +
 			"The transfers move the money of the cluster's accounts, so use a test cluster. The checks assume\n" +
-			"that no other client uses the same accounts. The command fails if any answer is wrong.",
+			"that no other client uses the same accounts. The command fails if any answer is wrong.\n\n" +
+			"Each payee is drawn from all accounts, and its payer uniformly from the payee's shard or, for the\n" +
+			"cross-shard share, from another. So busy payees make their shards busy. Splits, holds, captures\n" +
+			"and refunds count towards --rate.",
 		Args: cobra.NoArgs,
 	}
 	bench := &benchCommand{flags: addClientFlags(command), options: loadgen.NewOptions()}
@@ -56,7 +59,7 @@ func (b *benchCommand) addTrafficFlags(command *cobra.Command) {
 	flags.Var(newFloatValue(&o.Skew), "skew", "Zipf exponent of the payees, such as 0.99; 0 is uniform")
 	flags.BoolVar(&o.SkewPerShard, "skew-per-shard", false, "apply --skew within each shard, so that the shards' loads are equal")
 	flags.Var(newFloatValue(&o.HotPayee), "hot-payee", "share of transfers that one account receives")
-	flags.Var(newFloatValue(&o.HotPayer), "hot-payer", "share of transfers that one account pays")
+	flags.Var(newFloatValue(&o.HotPayer), "hot-payer", "share of transfers that one account pays, which needs a large opening balance")
 	flags.Var(newIntegerValue(&o.HotShards), "hot-shards", "number of shards that get --hot-shard-share of the transfers")
 	flags.Var(newFloatValue(&o.HotShardShare), "hot-shard-share", "share of transfers that are directed to the hot shards")
 	flags.Var(newFloatValue(&o.Splits), "splits", "share of operations that also pay a fee to a third account")
@@ -74,13 +77,13 @@ func (b *benchCommand) addTrafficFlags(command *cobra.Command) {
 func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags, o := command.Flags(), &b.options
 	flags.Var((*durationValue)(&o.Warmup), "warmup", "length of the load before the measurement")
-	flags.StringVar(&o.Interface, "interface", "", "stream, sdk, grpc or json (default: stream, or grpc with --batch-size 1)")
+	flags.StringVar(&o.Interface, "interface", "", "stream, sdk (a blocking call per transfer), or unary grpc or json (default: stream, or grpc with --batch-size 1)")
 	flags.Var(newIntegerValue(&o.BatchSize), "batch-size", "most transfers or reads in one request")
-	flags.Var((*durationValue)(&o.BatchInterval), "batch-interval", "interval at which due transfers are sent (default: 1ms per 150,000 transfers/s)")
-	flags.Var(newIntegerValue(&o.ConnectionCount), "connections", "connections to each node for --batch-size 1 (default: 1 per 25,000 calls/s, or up to 10,000 with --http1)")
-	flags.BoolVar(&o.SendsWholeCalls, "whole-calls", false, "send each batch to one node, as a caller without an SDK does")
-	flags.BoolVar(&o.UsesHTTP1, "http1", false, "use HTTP/1.1 for --batch-size 1 and --interface json")
-	flags.Var((*durationValue)(&o.AttemptTimeout), "attempt-timeout", "cancel and resend a call of --batch-size 1 that has no answer after this time")
+	flags.Var((*durationValue)(&o.BatchInterval), "batch-interval", "interval at which due transfers are sent (default: 1ms per 150,000 transfers/s, from 1ms to 10ms)")
+	flags.Var(newIntegerValue(&o.ConnectionCount), "connections", "connections to each node for --batch-size 1 or --whole-calls (default: 1 per 25,000 calls/s, or up to 10,000 with --http1)")
+	flags.BoolVar(&o.SendsWholeCalls, "whole-calls", false, "send each batch whole to one near node, as a caller without an SDK does; needs grpc or json, and a --batch-size of up to 100")
+	flags.BoolVar(&o.UsesHTTP1, "http1", false, "use HTTP/1.1 with --interface json, for --batch-size 1 or --whole-calls")
+	flags.Var((*durationValue)(&o.AttemptTimeout), "attempt-timeout", "cancel and resend a call of --batch-size 1 or --whole-calls that has no answer after this time")
 	flags.BoolVar(&o.RetryRefusals, "retry-refusals", false, "resend temporary refusals after their hint, until --timeout")
 	flags.Var(newFloatValue(&o.ReadRate), "read-rate", "concurrent reads per second, half balances and half receipts")
 	flags.Var(newFloatValue(&o.StatementRate), "statement-rate", "statement pages per second, each the newest of a party of a recent transfer")

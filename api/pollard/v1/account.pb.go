@@ -52,6 +52,12 @@ type Account struct {
 	MaxBalance         *uint64 `protobuf:"varint,19,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
 	// What has counted against each limit in the last period in which anything has: a day such as 2030-01-31, or a month
 	// such as 2030-01. The credits leave out incoming.
+	// An amount counts only while a limit of its kind applies. Removing the account's own limit clears the sum, unless its
+	// profile has that limit too. A credit counts when the payee's shard consumes it, and a debit when it is executed. A debit
+	// that is ordered in a later day or month counts there too, up to the earlier sum, even if the account had no limit when it
+	// ran; such a hold can stay in the later sum after it has ended. So an account's first debit of a period waits for up to 3 s
+	// until its shard's earlier blocks are ordered. After a change of leader or of the UTC offset it also needs the period's
+	// first blocks, which may be in the history location.
 	DailyDebits         uint64 `protobuf:"varint,11,opt,name=daily_debits,json=dailyDebits,proto3" json:"daily_debits,omitempty"`
 	DailyDebitsDay      string `protobuf:"bytes,12,opt,name=daily_debits_day,json=dailyDebitsDay,proto3" json:"daily_debits_day,omitempty"`
 	MonthlyDebits       uint64 `protobuf:"varint,20,opt,name=monthly_debits,json=monthlyDebits,proto3" json:"monthly_debits,omitempty"`
@@ -311,6 +317,9 @@ type NewAccount struct {
 	Treasury bool `protobuf:"varint,5,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	// The reference names one account in the whole ledger: if it already does, that account is returned, whatever
 	// the placement. The identity is then the reference, and id is not used.
+	// If that account differs in asset or treasury, or was created with another code, the request is a conflict. A new reference
+	// takes two blocks instead of one. The reference of an account that was created without this field is not unique until
+	// LoadReferences has loaded it. Unicode forms that named different accounts before cluster version 4 keep them.
 	Unique bool `protobuf:"varint,6,opt,name=unique,proto3" json:"unique,omitempty"`
 	// The caller's type of the account, from 0 to 65,535, such as a KYC tier.
 	Code uint32 `protobuf:"varint,7,opt,name=code,proto3" json:"code,omitempty"`
@@ -688,6 +697,7 @@ type FreezeChange struct {
 	// The caller's text, at most 512 bytes.
 	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// For a freeze or an unfreeze: the caller's cause, from 0 to 15. An account is frozen while any cause is set.
+	// An imported freeze, and one from before cluster version 5, has cause 0.
 	Cause         uint32 `protobuf:"varint,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2079,6 +2089,12 @@ func (x *SetAccountCodesResponse) GetReceipts() []*Receipt {
 	return nil
 }
 
+// Receipts, reads, evidence and the feed show a closure only once no shard's leader can miss it, so no payment that is sent
+// afterwards arrives. While any shard has no leader that takes 11 s: until then the receipt is STATUS_UNKNOWN, and a read with
+// an earlier deadline fails with unavailable.
+//
+// Captures of earlier holds still pay a closed account. If a forced debit leaves it in debt, a forced transfer or refund from
+// its own shard repays at most that debt, and a larger one is rejected as account_closed.
 type CloseAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.

@@ -147,6 +147,8 @@ type Token struct {
 	Scopes []string `protobuf:"bytes,2,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// The elements that the token may read per second on each node, and separately the operations that it
 	// may submit. 0 means no limit.
+	// The burst is one second of the rate. Of a larger batch, the first operations run and the others are refused. A page of
+	// entries, holds or raw blocks has at most 5 seconds of the rate.
 	RateLimit uint64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	// The accounts that the token may debit or control, in at most 1,024 ranges. Empty means all.
 	Payers []*AccountRange `protobuf:"bytes,4,rep,name=payers,proto3" json:"payers,omitempty"`

@@ -86,6 +86,7 @@ func (x *Asset) GetGenesis() bool {
 	return false
 }
 
+// The code and the scale are permanent.
 type CreateAssetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With genesis, the call gives a code and a scale to a genesis asset that has no code.

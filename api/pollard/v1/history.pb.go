@@ -28,6 +28,7 @@ type ListEntriesRequest struct {
 	// The newest height to include. The default is the chain's current height.
 	Height *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	// The oldest height to include. It may be at most 1 above the newest, which gives an empty statement.
+	// A greater one fails with invalid_argument beside height, and otherwise with out_of_range.
 	FromHeight uint64 `protobuf:"varint,3,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// Lists the newest entry first.
 	Descending bool `protobuf:"varint,4,opt,name=descending,proto3" json:"descending,omitempty"`
@@ -36,6 +37,8 @@ type ListEntriesRequest struct {
 	// The next_page_token of the previous page. All other fields but limit must be as they were then.
 	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Lists only the entries with exactly this reference.
+	// Texts are compared as bytes, so use one Unicode form. Blocks from before format 3 are indexed only by UUIDv7, so any other
+	// search reads all of the account's blocks among them; from_height skips those.
 	Reference *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
 	// Lists only the entries of the operations with this ID, by any payer, of the captures of holds with it, and of
 	// the diversions, releases and returns of payments with it.
@@ -459,6 +462,7 @@ func (x *Entry) GetExternalId() string {
 type WatchTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cursor of the last response that the caller has processed. It is valid on every node.
+	// Another chain refuses it with invalid_argument, and one whose restore has lost its height with failed_precondition.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Without a cursor, the first height to report. The default is the next height to be ordered.
 	FromHeight *uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3,oneof" json:"from_height,omitempty"`
@@ -549,6 +553,8 @@ func (x *WatchTransfersRequest) GetGeneration() uint32 {
 
 // WatchTransfersResponse holds the events of whole blocks. The first response has only a cursor, and
 // so has one response a second while there are no events.
+// A binary response fits gRPC's default limit of 4 MiB, except for a block full of limit changes from before cluster version 4,
+// which needs 5 MiB. A node that loses the ordering majority ends its streams with unavailable.
 type WatchTransfersResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*TransferEvent       `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -767,6 +773,7 @@ func (x *TransferEvent) GetLoss() *LossEvent {
 
 // LossEvent says that the events of one shard from first_height on have changed, because the operator has discarded lost blocks. A
 // consumer that had read them before must remove what it has derived from them, and read them again.
+// The event starts each replaced block and the shard's next one, and is always the first of its response.
 type LossEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -864,8 +871,9 @@ func (x *FindHeightRequest) GetTime() *timestamppb.Timestamp {
 }
 
 type FindHeightResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is 0 for a time before the first block.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// True once the chain has recorded a later time. Until then the same request may give a greater height.
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// The cluster's generation, which changes with each restore.
@@ -1419,6 +1427,8 @@ type GetTransferEvidenceRequest struct {
 	AnchorHeight *uint64 `protobuf:"varint,3,opt,name=anchor_height,json=anchorHeight,proto3,oneof" json:"anchor_height,omitempty"`
 	// Selects this payee's evidence, which shows no other payee and no total. The call fails with
 	// failed_precondition if an earlier release wrote the block in a format that cannot give it.
+	// That is format 1, and format 2 for a split with several payees. It fails with not_found if to is no payee; a cancelled ID,
+	// and a capture that found no hold or was rejected before format 4, may record none, and then take any.
 	To *uint64 `protobuf:"varint,4,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	// Selects the payer's evidence, which shows every payee and amount.
 	AllCredits    bool `protobuf:"varint,5,opt,name=all_credits,json=allCredits,proto3" json:"all_credits,omitempty"`

@@ -26,6 +26,7 @@ const (
 type SetLimitProfileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUID that the caller chooses. A resend changes nothing while the id is among the last 256 of this call and of SetUtcOffset.
+	// Other fields under such an id fail with already_exists.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The asset's code. Empty is the genesis asset.
 	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
@@ -176,6 +177,8 @@ type SetUtcOffsetRequest struct {
 	// As in SetLimitProfileRequest.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// From -12:00 to +14:00, such as +08:00.
+	// A change never ends a period early: a sum lasts until the latest end of the period of any amount in it, so the day of the
+	// change can be up to 26 hours longer.
 	UtcOffset     string `protobuf:"bytes,2,opt,name=utc_offset,json=utcOffset,proto3" json:"utc_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

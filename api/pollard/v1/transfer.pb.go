@@ -39,6 +39,7 @@ const (
 	// The ledger's own release of a hold at its expiry. It cannot be submitted.
 	Kind_KIND_EXPIRE_HOLD Kind = 5
 	// Returns amount of the payment payment_id. from is that payment's payee and to is its payer.
+	// The payment is a transfer, a split or a capture. Until it is final, its refund can be rejected as payment_not_found.
 	Kind_KIND_REFUND Kind = 6
 	// Submitted through CancelTransfers.
 	Kind_KIND_CANCEL Kind = 7
@@ -58,17 +59,29 @@ const (
 	Kind_KIND_SET_CODE Kind = 14
 	// The ledger's own move of the part of the payment payment_id that exceeds an incoming limit, from its payee to that one's
 	// overflow account. It cannot be submitted.
+	// It has no id, reference or code. In the feed, counterparty is the payment's payer. In the payee's statement it has the
+	// payment's external_id, and follows the last credit of a split or the last member of a linked group. No member can spend the
+	// excess meanwhile.
 	Kind_KIND_OVERFLOW Kind = 15
 	// Pays amount of what remains diverted of the payment payment_id. from is the overflow account, and to the payment's payee.
+	// More than remains is rejected as exceeds_payment. It may pay a closed account, whose incoming limits can still be changed
+	// to make room. It cannot be linked, and inherits neither code nor external_id.
 	Kind_KIND_RELEASE_OVERFLOW Kind = 16
 	// The same, where to is the payment's payer.
+	// What that payer's limits divert of a return can only be released. So can the credits of a payment with a refunder, other
+	// than the refunder's.
 	Kind_KIND_RETURN_OVERFLOW Kind = 17
 	// The move of a linked transfer's amount from its payer to the escrow account of the first payer's shard. Only statements and the
 	// feed have this kind and the next.
 	Kind_KIND_ESCROW Kind = 18
 	// The ledger's own move of that amount back to the payer, after the transfer payment_id was rejected.
+	// It reaches a payer that has been closed since. It releases the payer's debit limits and counts against no credit limit, but
+	// what exceeds max_balance is diverted.
 	Kind_KIND_RETURN_ESCROW Kind = 19
 	// Makes the hold hold_id reserve amount from now on, beside what was captured. An increase faces the rules of a new hold.
+	// It counts against the debit limits of the day and month in which it runs. A capture uses the hold's oldest part first, and
+	// what is released leaves only the newest sums that the hold has counted against. The hold keeps its payee, text and expiry,
+	// and a lookup shows it as it was placed. For an amount of 0, void the hold.
 	Kind_KIND_ADJUST_HOLD Kind = 20
 	// Only the feed has this kind: see TransferEvent.loss.
 	Kind_KIND_LOST_BLOCKS Kind = 100
@@ -283,6 +296,7 @@ func (Wait) EnumDescriptor() ([]byte, []int) {
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUID that the caller chooses. Time-ordered UUIDs (version 7) are the cheapest to index.
+	// It must not be the nil UUID. It may have either letter case, all its hyphens or none, braces, or the prefix urn:uuid:.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The payer's account.
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
@@ -295,8 +309,10 @@ type Transfer struct {
 	Kind      Kind   `protobuf:"varint,6,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
 	// From this ledger time on, execution rejects the operation with reason "expired". A hold is also
 	// released at this time. The resolution is one microsecond. A void and an adjustment have none.
+	// It is compared with the time at which the operation's block was opened. A hold without it never expires.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The 1 to 64 payees of a split or a capture. One with amount 0 is left out. Without a kind, setting it implies KIND_SPLIT.
+	// At least one must be positive, and an amount beside them must equal their sum.
 	Credits []*Credit `protobuf:"bytes,8,rep,name=credits,proto3" json:"credits,omitempty"`
 	// The id of the hold of a capture, a void or an adjustment.
 	HoldId string `protobuf:"bytes,9,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
@@ -304,6 +320,15 @@ type Transfer struct {
 	PaymentId string `protobuf:"bytes,10,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	// This transfer and the next one of the request succeed together or are both rejected. A group has up to 64
 	// transfers. One whose payer is on another shard than the first payer must be a transfer or a split. Always resend a group whole.
+	// The member that fails has its own reason, and the others have linked_operation_failed. If a member's ID has already ended,
+	// the others are rejected, unless the group is refused for another cause. A group is refused as invalid if a member captures,
+	// adjusts, voids or refunds another, or if two refund one payment from one account. Once a member is refused, neither the
+	// node nor an SDK resends the group: if a failover then drops the others, they end as STATUS_UNKNOWN.
+	//
+	// A member whose payer is on another shard than the first payer cannot have up_to. Its receipt, evidence and trace have the
+	// block in which the group was decided, or a block of its own shard if it was rejected there. If its payee is closed while it
+	// is in escrow, it is rejected as linked_operation_failed with that account. Its payer's later transfers in the request run
+	// once it is in escrow, and those of the other payers wait for the group's outcome.
 	Linked bool `protobuf:"varint,11,opt,name=linked,proto3" json:"linked,omitempty"`
 	// For a transfer or refund: debits past a freeze, a closure, the limits and a zero balance. For a capture: passes a freeze,
 	// and nothing else. It needs the account_control scope.
@@ -311,6 +336,7 @@ type Transfer struct {
 	// For a split or capture: the payee of exactly one of credits, which alone may refund, up to the whole amount.
 	Refunder uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
 	// For a capture without amount and credits: pays the whole hold. Without it, such a capture is refused as amount_missing.
+	// If its ID has ended, it gets that outcome instead.
 	WholeHold *bool `protobuf:"varint,14,opt,name=whole_hold,json=wholeHold,proto3,oneof" json:"whole_hold,omitempty"`
 	// The caller's type of the transfer, from 0 to 65,535. A capture with 0 has its hold's. The payees see it.
 	Code uint32 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
@@ -319,11 +345,14 @@ type Transfer struct {
 	ExternalId string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// For a diverted payment: the one of its payer and payee that is neither from nor to. A release or a return needs it only if
 	// several diversions have payment_id and to.
+	// Without it, such a request is rejected as exceeds_payment.
 	Counterparty *uint64 `protobuf:"varint,15,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
 	// For a capture with amount or credits: the rest of the hold stays reserved. The hold ends if there is no rest.
 	KeepOpen *bool `protobuf:"varint,16,opt,name=keep_open,json=keepOpen,proto3,oneof" json:"keep_open,omitempty"`
 	// For KIND_TRANSFER without credits: pays what the payer has available, at most amount. That may be 0, and never uses an
 	// overdraft. The receipt's amount says what was paid.
+	// In a linked group it pays what the earlier members have left, and its as_of_height describes the payer before the group. A
+	// lookup's transfer has the requested amount, and evidence has the difference as its shortfall.
 	UpTo          *bool `protobuf:"varint,17,opt,name=up_to,json=upTo,proto3,oneof" json:"up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -620,9 +649,10 @@ type Receipt struct {
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
 	// account_closed, account_not_empty, unknown_account, asset_mismatch, account_range_full, exceeds_credit_limit.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
-	// account_closed, linked_operation_failed, amount_missing.
+	// account_closed, linked_operation_failed, amount_missing, partly_lost.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
 	// rate_limited.
+	// STATUS_UNKNOWN has in_escrow for a linked transfer whose amount awaits its group.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The payer's shard.
 	Shard uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -638,6 +668,8 @@ type Receipt struct {
 	// header "Pollard-Replay: possible", such a receipt has STATUS_UNKNOWN.
 	RetryAfterMs uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The new account of a final creation, the account that a refusal is about, or the payee that a rejection is about.
+	// With the refusal linked_operation_failed, it is an unknown payer that is linked to this transfer or to an earlier one that
+	// this one must follow.
 	Account *uint64 `protobuf:"varint,11,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Set in a lookup of a hold whose ending is final: KIND_CAPTURE, KIND_VOID or KIND_EXPIRE_HOLD.
 	HoldEnding *Kind `protobuf:"varint,12,opt,name=hold_ending,json=holdEnding,proto3,enum=pollard.v1.Kind,oneof" json:"hold_ending,omitempty"`
@@ -647,6 +679,10 @@ type Receipt struct {
 	// request. It equals height unless another shard could remove the cause, as a credit does. Before cluster version 5, a
 	// rejection with such a cause has none. A final transfer with up_to has it if it paid less than its amount: a read at that
 	// height shows no more available.
+	// It can differ from height for insufficient_funds, exceeds_debt_limit, account_not_empty, payment_not_found and
+	// unknown_account; for a linked transfer, add the effect of the group's earlier members. Any other cause held at the
+	// operation's position in its block. linked_operation_failed has the value of the member that failed, or its own height if
+	// that member failed on another shard.
 	AsOfHeight *uint64 `protobuf:"varint,13,opt,name=as_of_height,json=asOfHeight,proto3,oneof" json:"as_of_height,omitempty"`
 	// Set exactly for a transfer with up_to that has STATUS_ACCEPTED or STATUS_FINAL: what it paid, which may be 0. Only the final
 	// amount is permanent.
@@ -975,6 +1011,8 @@ func (x *ChangedLimits) GetRemoveMaxBalance() bool {
 type CreateTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.
+	// A transfer runs only after each earlier one of its payer is recorded or can never run. After a drop, a temporary refusal or
+	// an unknown payer, none of that payer's later ones runs. A linked group counts for all of its payers.
 	Transfers     []*Transfer `protobuf:"bytes,1,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	Wait          Wait        `protobuf:"varint,2,opt,name=wait,proto3,enum=pollard.v1.Wait" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1071,6 +1109,8 @@ func (x *CreateTransfersResponse) GetReceipts() []*Receipt {
 }
 
 // SubmitTransfersRequest is one batch. Batches are submitted in stream order and complete in any order.
+// An empty or oversized batch ends the stream once the open batches are answered. A resend must keep the batch's order, and
+// have every member of a linked group, also one that has its outcome. Resending the whole batch is always safe.
 type SubmitTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.
@@ -1371,6 +1411,7 @@ func (x *CancelTransfersResponse) GetReceipts() []*Receipt {
 type GetTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.
+	// Without the read scope, a key outside the token's payers is refused as permission_denied.
 	Keys []*TransferKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Leaves transfer, refunded_amount and caller out of the receipts, which makes polling cheaper.
 	StatusOnly bool `protobuf:"varint,2,opt,name=status_only,json=statusOnly,proto3" json:"status_only,omitempty"`

@@ -1,6 +1,23 @@
 // Package evidence encodes and verifies receipts that can be checked offline. A Merkle path links an
 // operation or an account to a header, and a hash chain links the header to a chain hash that the
 // verifier trusts. The package is pure.
+//
+// Evidence contains nothing of an account or operation besides those that it is about, and no hash that could confirm a guess
+// of one. Each account, operation, payee's part and header is hashed with its own salt, which is derived from the genesis's
+// salt_key. It does reveal the following:
+//
+//   - A path shows its position and the size of its tree: the block's number of operations, or the shard's numbers of assets,
+//     of accounts in the genesis asset and in the account's own, and of those that have had a limit, a debt or a closure.
+//   - Two pieces of evidence for one account show whether each sibling subtree is the same in both, but not how it differs.
+//   - A payee's evidence has its own credits, and the payer, ID, kind, reference, code, external ID, hold ID and result. It has
+//     no total, and neither the number of credits nor its position among them.
+//   - Evidence of a whole operation has its expiry, the number of its token, whether it is linked to a next one, and what a
+//     hold that it names had reserved. Before format 3, it also has a hold's slot in its shard, and what a refund's payer had
+//     received and refunded of that payment.
+//   - Blocks of format 1 have no salt. Their evidence has the whole header, with the shard's total money, and can confirm a
+//     guessed payment whose ID is predictable.
+//
+// The chain hash does not cover the prover's key, so only package audit checks that.
 package evidence
 
 import (

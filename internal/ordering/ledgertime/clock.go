@@ -1,6 +1,19 @@
 // Package ledgertime keeps one orderer's ledger time. All wall clocks can be wrong together, and a timestamp on the chain
 // cannot be undone, so ledger time follows the orderers' monotonic clocks and approaches their wall clocks cautiously.
-// The package is pure. docs/ledger-time.md has the rules.
+// The package is pure. docs/ledger-time.md has the rules that users see, and journal/ledger-time.md the reasons.
+//
+// A difference of over MaxOffset from the wall clocks of an ordering majority is a pending step, whose StepoutInterval starts
+// again if the clocks step again. Either time may be right meanwhile, so nothing permanent is decided by an expiry between the
+// two. A pending forward step is treated so too, because an unnoticed freeze of all orderers looks the same.
+//
+// If ledger time is ahead, the ordering leader records that lead on the chain at once. An operation that has expired only by
+// the lead is refused as unavailable, with the cause clock_lead. So are the capture and the void of such a hold, which stays
+// open, a debit that lacks only held money on that hold's shard, and the calls of such a token. A real lead ends after
+// StepoutInterval plus twice its size.
+//
+// Restarted orderers take the time from another orderer, or else from a node that answers within peerTimeout, which keeps the
+// error within MaxOffset. If those reports seem to be over 2 s old, an orderer waits up to 6 s for newer ones, and then starts
+// from the earliest possible time. A node that was suspended refuses whatever may have expired until a new heartbeat arrives.
 package ledgertime
 
 import (

@@ -1,5 +1,24 @@
 // Package audit re-verifies a chain from its genesis, through the public API alone. It keeps every
 // shard's state in memory, and what grows with the history in temporary files.
+//
+// No balance rests on a proof here, because every block is re-executed. The audit checks that:
+//
+//   - The genesis matches the chain ID, and the opening balances match its roots and supply.
+//   - Heights are consecutive, and every chain hash follows from the one before.
+//   - Every proof is valid, covers its header, and meets the keys and cost in force at its height. Only a range of blocks that
+//     a restore has recorded may lack proofs, and the report lists those.
+//   - Every block re-executes to exactly its header. The substitute of a lost block re-executes to the root of the next one,
+//     and the report lists those.
+//   - Each cross-shard credit is consumed at most once, in order and unchanged, by an account that exists.
+//   - Each asset's money less its debts sums to its supply at every height, and each shard's debt is within its limit.
+//   - The balances that the cluster serves equal the replayed ones.
+//
+// Before finality, only a shard's leader has checked the remaining rules:
+//
+//   - No two operations share an identity.
+//   - Each refund relied on what its payment had really paid and refunded, and inherited its external ID.
+//   - An operation that was rejected as hold_not_open had no open hold.
+//   - A payee that was rejected as unknown did not exist at the rejection's asOfHeight.
 package audit
 
 import (

@@ -7,15 +7,18 @@ import (
 	"time"
 )
 
-// Report is the summary of Measurements. docs/cli.md defines its fields.
+// Report is the summary of Measurements. Latencies count from the scheduled time.
 type Report struct {
 	StartedAt        time.Time `json:"started_at"`
 	DurationSeconds  float64   `json:"duration_seconds"`
 	Interface        string    `json:"interface"`
 	OfferedPerSecond float64   `json:"offered_per_second"`
-	FinalPerSecond   float64   `json:"final_per_second"`
+	// FinalPerSecond is the rate of final receipts in a window of the run's duration, which starts after the warm-up or, if later,
+	// at the first receipt.
+	FinalPerSecond float64 `json:"final_per_second"`
 	Counts
-	RefusalReasons      map[string]int64 `json:"refusal_reasons"`
+	RefusalReasons map[string]int64 `json:"refusal_reasons"`
+	// FinalKinds counts the final splits, holds, captures and refunds.
 	FinalKinds          map[string]int64 `json:"final_kinds"`
 	WrongCount          int64            `json:"wrong_count"`
 	WrongExamples       []string         `json:"wrong_examples,omitempty"`
@@ -23,27 +26,36 @@ type Report struct {
 	CrossShardShare     float64          `json:"cross_shard_share"`
 	TransfersPerCall    float64          `json:"transfers_per_call"`
 
-	AcceptedP50   float64 `json:"accepted_p50_ms"`
-	AcceptedP99   float64 `json:"accepted_p99_ms"`
-	FinalP50      float64 `json:"final_p50_ms"`
-	FinalP99      float64 `json:"final_p99_ms"`
-	FinalP999     float64 `json:"final_p999_ms"`
-	FinalMax      float64 `json:"final_max_ms"`
+	// AcceptedP50 and AcceptedP99 end at the first receipt of an execution. With unary calls that is the outcome.
+	AcceptedP50 float64 `json:"accepted_p50_ms"`
+	AcceptedP99 float64 `json:"accepted_p99_ms"`
+	FinalP50    float64 `json:"final_p50_ms"`
+	FinalP99    float64 `json:"final_p99_ms"`
+	FinalP999   float64 `json:"final_p999_ms"`
+	FinalMax    float64 `json:"final_max_ms"`
+	// HotFinalP99 covers the transfers with a hot account or shard, and OtherFinalP99 the rest. With a skew, the busiest payee is
+	// hot.
 	HotFinalP99   float64 `json:"hot_final_p99_ms"`
 	OtherFinalP99 float64 `json:"other_final_p99_ms"`
-	VisibleP99    float64 `json:"visible_p99_ms"`
-	RefusalP99    float64 `json:"refusal_p99_ms"`
+	// VisibleP99 ends when a read of the payee, started at the final receipt, has shown the payment. It has 200 samples a second.
+	VisibleP99 float64 `json:"visible_p99_ms"`
+	// RefusalP99 ends at a transfer's first refusal.
+	RefusalP99 float64 `json:"refusal_p99_ms"`
 
+	// WorstWindowP99 is the highest p99 of the transfers that are scheduled in one second after the warm-up, and WorstWindowOffset
+	// the start of that second. A transfer without an outcome counts with the time until its timeout.
 	WorstWindowP99    float64 `json:"worst_window_p99_ms"`
 	WorstWindowOffset float64 `json:"worst_window_offset_ms"`
 
+	// The proof figures are from the chain's record of up to 20,000 blocks of the run.
 	ProofP50        float64 `json:"proof_p50_ms"`
 	ProofP99        float64 `json:"proof_p99_ms"`
 	BlocksPerProof  float64 `json:"blocks_per_proof"`
 	ProofIterations float64 `json:"proof_iterations"`
 
-	ReadsPerSecond   float64 `json:"reads_per_second"`
-	FailedReadCount  int64   `json:"failed_read_count"`
+	ReadsPerSecond  float64 `json:"reads_per_second"`
+	FailedReadCount int64   `json:"failed_read_count"`
+	// RefusedReadCount counts the failed reads that a node refused. Without RetryRefusals, a refused single read counts as failed.
 	RefusedReadCount int64   `json:"refused_read_count"`
 	ReadRefusalP99   float64 `json:"read_refusal_p99_ms"`
 	BalanceReadP50   float64 `json:"balance_read_p50_ms"`
@@ -56,11 +68,14 @@ type Report struct {
 	StatementP50        float64 `json:"statement_p50_ms"`
 	StatementP99        float64 `json:"statement_p99_ms"`
 
+	// LongestFinalityPause is the longest gap between two outcomes, and LongestAcceptancePause that between two acceptances on one
+	// shard. At low rates they show the schedule's own gaps. A merged report has the longest that any generator saw.
 	LongestFinalityPause   float64 `json:"longest_finality_pause_ms"`
 	LongestAcceptancePause float64 `json:"longest_acceptance_pause_ms"`
 	ScheduleLagP99         float64 `json:"schedule_lag_p99_ms"`
 	GeneratorCores         float64 `json:"generator_cores"`
 
+	// Shards groups by the payer's shard, and Timeline by the time of the receipt. Only Timeline includes the warm-up.
 	Shards   []ShardReport    `json:"shards"`
 	Timeline []IntervalReport `json:"timeline"`
 }

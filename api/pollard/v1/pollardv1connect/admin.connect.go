@@ -188,11 +188,19 @@ var (
 // AdminServiceClient is a client for the pollard.v1.AdminService service.
 type AdminServiceClient interface {
 	// The new token must be within the caller's scopes and payers, and must not outlive it.
+	// It cannot exceed the caller's rate limit or have a revoked name. An admin token without payers or an expiry is exempt.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
 	// admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
 	// operations, which takes 10.5 s if a node does not answer.
+	// Behind nginx, give it a deadline below 10 s. A repeat succeeds, until 256 later revocations make it not_found. Either
+	// answer cancels an abandoned CreateToken of that name that has Pollard-Config-Version.
+	//
+	// At a revocation or an expiry, an open unary submission ends with its receipts so far, another unary change with
+	// unavailable, and a read or a stream with unauthenticated. A node that is cut off from the orderers refuses submissions
+	// after 10 s, and every call about 2 s after another node has a newer configuration. One that reaches no process still serves
+	// reads of the heights that it has, all of which precede the revocation.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.ChangeResponse, error)
 	// Adds a node or a prover, or records a process's move to another machine. A new node hosts no
 	// replica until Rebalance runs.
@@ -240,11 +248,19 @@ func NewAdminServiceClient(client *connect.Client) AdminServiceClient {
 // AdminServiceHandler is an implementation of the pollard.v1.AdminService service.
 type AdminServiceHandler interface {
 	// The new token must be within the caller's scopes and payers, and must not outlive it.
+	// It cannot exceed the caller's rate limit or have a revoked name. An admin token without payers or an expiry is exempt.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
 	// admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
 	// operations, which takes 10.5 s if a node does not answer.
+	// Behind nginx, give it a deadline below 10 s. A repeat succeeds, until 256 later revocations make it not_found. Either
+	// answer cancels an abandoned CreateToken of that name that has Pollard-Config-Version.
+	//
+	// At a revocation or an expiry, an open unary submission ends with its receipts so far, another unary change with
+	// unavailable, and a read or a stream with unauthenticated. A node that is cut off from the orderers refuses submissions
+	// after 10 s, and every call about 2 s after another node has a newer configuration. One that reaches no process still serves
+	// reads of the heights that it has, all of which precede the revocation.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.ChangeResponse, error)
 	// Adds a node or a prover, or records a process's move to another machine. A new node hosts no
 	// replica until Rebalance runs.

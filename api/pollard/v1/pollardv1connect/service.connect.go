@@ -381,8 +381,8 @@ type LedgerServiceClient interface {
 	GetTotals(context.Context, *v1.GetTotalsRequest) (*v1.GetTotalsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
 	ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error)
-	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
-	// but can be voided and do expire. Scope: account_control.
+	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: only force captures them,
+	// but they can be voided and do expire. Scope: account_control.
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
 	// Ends one cause of the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
@@ -545,8 +545,8 @@ type LedgerServiceHandler interface {
 	GetTotals(context.Context, *v1.GetTotalsRequest) (*v1.GetTotalsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
 	ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error)
-	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
-	// but can be voided and do expire. Scope: account_control.
+	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: only force captures them,
+	// but they can be voided and do expire. Scope: account_control.
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
 	// Ends one cause of the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
