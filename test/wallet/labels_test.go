@@ -14,14 +14,24 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// labelTest has a cluster on which the recipe of docs/transfer-labels.md has run.
+// orderScript captures and partly refunds an order whose fee is 0, and prints its statement.
+const orderScript = `
+hold=0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8f01 capture=0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8f02
+pollard hold 1 2 1000 --id $hold --code 10 --external-id order-17
+pollard capture --from 1 --hold $hold --id $capture --credit 2=1000 --credit 3=0
+pollard transfer 1 2 50 --external-id order-18
+pollard refund --from 2 --to 1 --amount 300 --payment $capture --code 11
+pollard statement 2 --external-id order-17
+`
+
+// labelTest has a cluster on which orderScript has run.
 type labelTest struct{ assetTest }
 
 func TestTransferLabels(t *testing.T) {
 	t.Parallel()
 	l := &labelTest{assetTest{T: t, cluster: harness.Start(t, harness.Options{Accounts: 8, Shards: 4})}}
 	l.ledger = l.cluster.NewClient(t)
-	output, _ := l.cluster.RunRecipes(t, "transfer-labels.md")
+	output := l.cluster.RunScript(t, orderScript)
 	rows, err := csv.NewReader(strings.NewReader(output[strings.Index(output, "height,"):])).ReadAll()
 	harness.RequireNoError(t, err)
 	var actual []string
@@ -29,7 +39,7 @@ func TestTransferLabels(t *testing.T) {
 		actual = append(actual, strings.Join(slices.Concat(row[4:5], row[6:7], row[12:14]), " "))
 	}
 	if expected := []string{"kind amount code external_id", "capture 1000 10 order-17", "refund -300 11 order-17"}; !slices.Equal(actual, expected) {
-		t.Fatalf("the recipe finds %q, expected %q", actual, expected)
+		t.Fatalf("the script finds %q, expected %q", actual, expected)
 	}
 	if feed := l.cluster.RunCommand(t, "watch", "--from-height=1", "--count=4", "--json").RequireSuccess(t); strings.Count(feed, `"external_id":"order-17"`) != 3 {
 		t.Errorf("the feed is %s, expected three events of the order", feed)
