@@ -1,5 +1,15 @@
 // Package loadgen drives a cluster with open-loop load through the public API, measures latency from
 // each transfer's scheduled time, and checks every answer and the resulting balances against a model.
+//
+// The model knows no closures, freezes, limits or debts. It checks that:
+//
+//   - An outcome names the payer's shard, agrees with its pending receipt, and is ordered after everything that was final
+//     before its submission.
+//   - A valid transfer is refused only temporarily, and never while it is accepted.
+//   - The payer's debits explain each rejection.
+//   - A read includes every transfer that was final when it started, and a lookup repeats the final receipt.
+//   - A statement page has no gap between its balances, and shows its transfer if it reaches back that far.
+//   - Each closing balance and sum of holds follows from the final operations.
 package loadgen
 
 import (
