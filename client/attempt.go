@@ -42,6 +42,9 @@ type attempt struct {
 	target     nodepool.Target
 	// isIndirect is set if Routes.IsIndirect holds for any of the operations.
 	isIndirect bool
+	// spansShards is set if the payers of a linked group are on several shards. The attempt then starts a message of a stream, since
+	// that group would be rejected behind another submission's group with an unknown payer.
+	spansShards bool
 	// indexes maps a position in the request to an operation. It and sent are guarded by the
 	// submission's mutex.
 	indexes []int32

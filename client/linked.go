@@ -7,15 +7,42 @@ import "slices"
 
 const reasonLinked = "linked_operation_failed"
 
+// payerSets is a union-find structure of the payers that groups connect. A node orders only the operations of one request, so all
+// operations of a set go to the node of its root, whatever their shards. The map has the parent of each payer that is no root.
+type payerSets map[uint64]uint64
+
+func (p payerSets) findRoot(payer uint64) uint64 {
+	parent, hasParent := p[payer]
+	if !hasParent {
+		return payer
+	}
+	p[payer] = p.findRoot(parent)
+	return p[payer]
+}
+
+// mergeSets keeps the root of first.
+func (p payerSets) mergeSets(first, second uint64) {
+	if kept, merged := p.findRoot(first), p.findRoot(second); kept != merged {
+		p[merged] = kept
+	}
+}
+
 // linkTransfers records the groups of an initialized submission. It refuses a group that could not be sent whole.
 func (s *Submission) linkTransfers(transfers []Transfer) {
 	for index := range transfers {
 		s.states[index].isLinked = transfers[index].Linked
 		s.hasLinks = s.hasLinks || transfers[index].Linked
 	}
-	for next := int32(0); s.hasLinks && int(next) < len(transfers); {
+	if !s.hasLinks {
+		return
+	}
+	s.linkedPayers = payerSets{}
+	for next := int32(0); int(next) < len(transfers); {
 		first, end := s.findGroup(next)
 		group := s.receipts[first:end]
+		for position := range group {
+			s.linkedPayers.mergeSets(group[0].From, group[position].From)
+		}
 		next = end
 		reason, message := reasonLinked, "a transfer that is linked to this one was refused"
 		if transfers[end-1].Linked {

@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
@@ -40,5 +43,60 @@ func TestLinkedTransfersAreResentWholeOrNotAtAll(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestTransfersOfLinkedPayersShareOneRequest(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, options client.Options) {
+		var mutex sync.Mutex
+		amountsByNode := map[int][]uint64{}
+		cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, node int, transfer *pollardv1.Transfer) answers {
+			mutex.Lock()
+			defer mutex.Unlock()
+			amountsByNode[node] = append(amountsByNode[node], transfer.Amount)
+			return answers{final}
+		}})
+		ledger := openClient(t, cluster.Config, options)
+		// submit returns the amounts that each node has received. The amount of each transfer is its index plus 1.
+		submit := func(transfers ...client.Transfer) [][]uint64 {
+			for index := range transfers {
+				transfers[index].To, transfers[index].Amount = 9, uint64(index+1)
+			}
+			if _, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{}); err != nil {
+				t.Fatal(err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			defer clear(amountsByNode)
+			return slices.SortedFunc(maps.Values(amountsByNode), slices.Compare)
+		}
+		for deadline := time.Now().Add(time.Minute); len(submit([]client.Transfer{{From: 1}, {From: 2}, {From: 3}}...)) < fakeledger.NodeCount; {
+			if time.Now().After(deadline) {
+				t.Fatal("the client does not use every node")
+			}
+		}
+		// Only the last payer is linked to no other.
+		actual := submit([]client.Transfer{{From: 2}, {From: 1, Linked: true}, {From: 2}, {From: 3, Linked: true}, {From: 2}, {From: 1}, {From: 4}}...)
+		if expected := [][]uint64{{1, 2, 3, 4, 5, 6}, {7}}; !slices.EqualFunc(actual, expected, slices.Equal) {
+			t.Errorf("the nodes received the amounts %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestGroupAcrossShardsFollowsNoOtherSubmissionInItsRequest(t *testing.T) {
+	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{})
+	ledger := openClient(t, cluster.Config, client.Options{})
+	var submissions []*client.Submission
+	for range 100 {
+		group := []client.Transfer{{From: 1, To: 9, Amount: 1, Linked: true}, {From: 2, To: 9, Amount: 1}}
+		submissions = append(submissions, ledger.Submit(t.Context(), group, client.SubmitOptions{}))
+	}
+	for _, submission := range submissions {
+		if _, err := submission.Wait(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual := cluster.Nodes[0].MaxBatchSize.Load(); actual != 2 {
+		t.Errorf("the largest request has %d transfers, expected one group of 2", actual)
 	}
 }

@@ -63,6 +63,8 @@ type Submission struct {
 	states    []operationState
 	openCount int
 	hasLinks  bool
+	// linkedPayers has the payers that must share a request.
+	linkedPayers payerSets
 	// updates collects the receipts to report before mutex is released.
 	updates *[]Update
 	// Each open operation is either in resendIndexes or in exactly one attempt; but see linked.go.
@@ -292,18 +294,18 @@ func (s *Submission) createAttempts(routes *nodepool.Routes, routingError error)
 		return []*attempt{{submission: s, target: target, indexes: indexes, isIndirect: routes.IsIndirect(s.receipts[indexes[0]].From, target.Node)}}
 	}
 	attempts := make([]*attempt, len(routes.Targets))
-	var selected int
 	for _, index := range indexes {
-		if index == 0 || !s.states[index-1].isLinked {
-			selected = routes.SelectTarget(s.receipts[index].From, failedNode)
-		}
+		payer := s.receipts[index].From
+		root := s.linkedPayers.findRoot(payer)
+		selected := routes.SelectTarget(root, failedNode)
 		if attempts[selected] == nil {
 			attempts[selected] = &attempt{
 				submission: s, target: routes.Targets[selected], indexes: make([]int32, 0, 2*len(indexes)/len(attempts)),
 			}
 		}
 		a := attempts[selected]
-		a.indexes, a.isIndirect = append(a.indexes, index), a.isIndirect || routes.IsIndirect(s.receipts[index].From, a.target.Node)
+		a.indexes, a.isIndirect = append(a.indexes, index), a.isIndirect || routes.IsIndirect(payer, a.target.Node)
+		a.spansShards = a.spansShards || root != payer && root%uint64(routes.ShardCount()) != payer%uint64(routes.ShardCount())
 	}
 	return slices.DeleteFunc(attempts, func(a *attempt) bool { return a == nil })
 }

@@ -213,7 +213,7 @@ func (s *submitStream) dequeue(batchSize int) *attempt {
 		return nil
 	}
 	next := s.queue[0]
-	if batchSize > 0 && (next.submission.hasManyCredits || batchSize+len(next.indexes) > s.client.options.MaxMergedTransfers) {
+	if batchSize > 0 && (next.submission.hasManyCredits || next.spansShards || batchSize+len(next.indexes) > s.client.options.MaxMergedTransfers) {
 		return nil
 	}
 	s.queue[0], s.queue = nil, s.queue[1:]
