@@ -45,7 +45,7 @@ All 21 scenarios then ran on e419fa6c, with 38 s of faults where they inject any
 | --- | --- |
 | One payer's transfers ran out of order | The checker. The client had left permanently refused transfers out of a resend, and sent them again later |
 | Two falsifications were missed | Probably the short record. All 30 were found in a record of 60 s |
-| One random batch of bad input had no outcome after 120 s of whole resends | **Not confirmed**, since its receipts were not kept. A group across shards that follows an unknown payer is `unavailable` in every whole resend, which would explain it. The manual now has that case |
+| One random batch of bad input had no outcome after 120 s of whole resends | **Not confirmed**, since its receipts were not kept. A group across shards that follows an unknown payer is `unavailable` in every whole resend, which would explain it. It was [reproduced and fixed](group-behind-an-unknown-payer.md) later |
 
 ## Times
 

@@ -34,16 +34,13 @@ func TestDashboardShowsChangedHoldsSweepsAndEscrows(t *testing.T) {
 	findPayment(page, harness.RequireFinal(t, ledger, sweep))
 	page.WaitForText("#result", `Nothing was available, so no money moved.*Amount\s+0\s`)
 
-	// An unknown payer keeps the node from taking the second step of the later group.
-	receipts, err := ledger.CreateTransfers(t.Context(), []client.Transfer{
-		{From: 1_000_001, To: 7, Amount: 1, Linked: true}, {From: 5, To: 7, Amount: 1}, {From: 5, To: 7, Amount: 1, Linked: true}, {From: 6, To: 7, Amount: 40},
-	}, client.SubmitOptions{})
-	harness.RequireNoError(t, err)
-	findPayment(page, receipts[3])
+	remote := client.Transfer{ID: client.NewID(), From: 6, To: 7, Amount: 40}
+	harness.OpenEscrows(t, ledger, 8, client.Transfer{From: 5, To: 7, Amount: 1, Linked: true}, remote)
+	findPayment(page, client.Receipt{ID: remote.ID, From: remote.From})
 	page.WaitForText("#result", `^In escrow: `)
-	_, err = ledger.CancelTransfers(t.Context(), receipts[3].Key())
+	_, err := ledger.CancelTransfers(t.Context(), client.Key{From: remote.From, ID: remote.ID})
 	harness.RequireNoError(t, err)
 	page.WaitForText("#result", `^Rejected: cancelled`)
 	page.SubmitForm("#account-form", "6")
-	page.WaitForText("#result tbody tr", fmt.Sprintf(`^[^|]*return escrow\s+\+40\s.*return of %s\|[^|]*escrow\s+-40\s`, receipts[3].ID))
+	page.WaitForText("#result tbody tr", fmt.Sprintf(`^[^|]*return escrow\s+\+40\s.*return of %s\|[^|]*escrow\s+-40\s`, remote.ID))
 }

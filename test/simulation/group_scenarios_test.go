@@ -56,6 +56,37 @@ func TestGroupsAcrossShardsAreFinalAfterTwoProofs(t *testing.T) {
 	}
 }
 
+func TestCallsWithUnknownPayersGetOutcomes(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, func(p *parameters) { p.proofTime = 200 * time.Millisecond })
+	for range 60 {
+		var operations []*block.Operation
+		for range 2 + s.Random.IntN(4) {
+			var members []*block.Operation
+			for range 1 + s.Random.IntN(3) {
+				payer := block.NewAccountID(block.ShardID(s.Random.IntN(2)), []uint64{2, 3, 1 << 20}[s.Random.IntN(3)], s.shardCount)
+				members = append(members, &block.Operation{ID: s.generator.drawID(), From: payer, To: block.NewAccountID(0, 4, s.shardCount), Amount: 1})
+			}
+			if len(members) > 1 {
+				s.generator.linkMembers(members...)
+			}
+			operations = append(operations, members...)
+		}
+		for _, target := range s.nodes[:2] {
+			attempts := s.submitBatch(target, operations, receipt.Options{Timeout: time.Minute})
+			s.waitForAttempts(attempts)
+			for index, current := range attempts {
+				if last := current.receipts[len(current.receipts)-1]; !last.Status.IsOrdered() && (last.Status != receipt.StatusRefused || last.Refusal.IsTemporary()) {
+					s.failf("operation %d, %s, has the receipt %+v, expected an outcome or a permanent refusal", index, describeOperation(current.operation), last)
+				}
+			}
+		}
+	}
+	if err := s.checkHistory(); err != nil {
+		t.Error(err)
+	}
+}
+
 // Each case stops the node of the call at another time, from before the escrow to after the payout. It leads a shard too.
 func TestGroupEndsWithoutItsCaller(t *testing.T) {
 	t.Parallel()

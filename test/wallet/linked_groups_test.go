@@ -55,6 +55,7 @@ func TestLinkedGroupsAcrossShards(t *testing.T) {
 	g.checkRejections()
 	g.checkBadGroups()
 	g.checkStatements()
+	g.checkGroupsBehindAnUnknownPayer()
 	g.checkEveryHeight()
 	g.checkRestoreWithOpenEscrow()
 }
@@ -131,6 +132,17 @@ func (g *groupTest) checkBadGroups() {
 	g.requireReceipt(receipts[0], client.StatusRefused, "unknown_account", "from 101")
 	g.requireReceipt(receipts[1], client.StatusRejected, "linked_operation_failed", "")
 	g.requireBalance(groupVoucher, "PHP", g.openingBalance-50)
+}
+
+func (g *groupTest) checkGroupsBehindAnUnknownPayer() {
+	receipts := g.submit(
+		client.Transfer{From: 101, To: 7, Amount: 1, Linked: true}, client.Transfer{From: 5, To: 7, Amount: 1},
+		client.Transfer{From: 5, To: 7, Amount: 1, Linked: true}, client.Transfer{From: 6, To: 7, Amount: 1},
+	)
+	g.requireReceipt(receipts[0], client.StatusRefused, "unknown_account", "from 101")
+	g.requireReceipt(receipts[2], client.StatusRefused, "linked_operation_failed", "account 101 does not exist")
+	g.requireReceipt(receipts[3], client.StatusRejected, "linked_operation_failed", "")
+	g.requireBalance(6, "PHP", g.openingBalance)
 }
 
 func (g *groupTest) checkStatements() {
@@ -219,13 +231,7 @@ func (g *groupTest) checkRestoreWithOpenEscrow() {
 		}
 	}
 	resent, abandoned := newGroup(10, time.Hour), newGroup(300, 10*time.Second)
-	// A payer that does not exist keeps the node from taking the second step of its later groups.
-	blocker := []client.Transfer{{From: 101, To: 7, Amount: 1, Linked: true}, {From: 5, To: 7, Amount: 1}}
-	receipts := g.submit(slices.Concat(blocker, resent, abandoned)...)
-	g.requireReceipt(receipts[2], client.StatusRefused, "unavailable", "")
-	lookup, err := g.ledger.GetTransfer(g.Context(), client.Key{From: 6, ID: resent[1].ID})
-	harness.RequireNoError(g, err)
-	g.requireReceipt(lookup, client.StatusUnknown, "in_escrow", "")
+	harness.OpenEscrows(g, g.ledger, 8, slices.Concat(resent, abandoned)...)
 
 	location, directory := filepath.Join(g.TempDir(), "backup"), filepath.Join(g.TempDir(), "restored")
 	g.cluster.RunCommand(g, "backup", "--to", location).RequireSuccess(g)

@@ -2,6 +2,7 @@ package linking
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -9,6 +10,9 @@ import (
 
 // A router keeps the order of one payer's operations within what it is given at once. So a step starts either together with its
 // payers' earlier steps, or after they have their outcomes. A remote member takes its place in its payer's order with its escrow.
+//
+// A step that is refused because of an unknown payer has no outcome, since the account can still be created. The steps that follow it
+// wait until nothing runs, and it is then repeated together with them, so that their shard refuses them for good or runs all in order.
 
 type stepKind uint8
 
@@ -34,9 +38,13 @@ type step struct {
 	// A step waits until isStarted is set, and then runs until openCount is 0.
 	isStarted bool
 	openCount int
+	// isRepeated is set once the step has finished and was reset.
+	isRepeated bool
 }
 
 func (s *step) isFinished() bool { return s.isStarted && s.openCount == 0 }
+
+func (s step) isRunning() bool { return s.openCount > 0 }
 
 func (s *submission) addStep(added step) {
 	s.steps, s.waitingCount = append(s.steps, added), s.waitingCount+1
@@ -91,11 +99,44 @@ func findObstacle(payer block.AccountID, answer *receipt.Receipt) obstacle {
 	return obstacle{refusal: receipt.RefusalUnavailable}
 }
 
-// startSteps returns the operations of the waiting steps that can start now, and refuses those that never can.
+// isRepeatable reports whether current was refused because of an unknown payer, and the caller has no receipt that a repetition could falsify.
+func (s *submission) isRepeatable(current *step) (hasUnknownPayer bool) {
+	for index := current.first; index < current.end && current.isFinished(); index++ {
+		switch member := &s.members[index]; {
+		case s.isRemote(current, index):
+		case member.isDeferred:
+			hasUnknownPayer = hasUnknownPayer || member.answer.GetUnknownPayer(s.operations[index].From) != 0
+		case !member.answer.Status.IsOrdered():
+			return false
+		}
+	}
+	return hasUnknownPayer
+}
+
+// startSteps returns the operations of the steps that can start now, and refuses those that never can.
 func (s *submission) startSteps(hasTime bool) (next batch) {
 	if s.waitingCount == 0 {
 		return batch{}
 	}
+	next = s.startWaitingSteps(hasTime)
+	if s.waitingCount > 0 && !slices.ContainsFunc(s.steps, step.isRunning) {
+		for position := range s.steps {
+			if current := &s.steps[position]; s.isRepeatable(current) {
+				current.isStarted, current.isRepeated, s.waitingCount = false, true, s.waitingCount+1
+			}
+		}
+		next = s.startWaitingSteps(hasTime)
+	}
+	for index := 0; index < len(s.members) && s.waitingCount == 0; index++ {
+		if member := &s.members[index]; member.isDeferred {
+			member.isDeferred = false
+			s.reportAnswer(index, member.answer, true)
+		}
+	}
+	return next
+}
+
+func (s *submission) startWaitingSteps(hasTime bool) (next batch) {
 	obstacles := make(map[block.AccountID]obstacle)
 	for position := range s.steps {
 		current := &s.steps[position]
@@ -111,9 +152,10 @@ func (s *submission) startSteps(hasTime bool) (next batch) {
 				continue
 			}
 		}
+		isSettled := current.isFinished() && (!hasTime || !s.isRepeatable(current))
 		for index := current.first; index < current.end; index++ {
 			payer, added := s.operations[index].From, obstacle{isDelayed: true}
-			if current.isFinished() {
+			if isSettled {
 				added = findObstacle(payer, &s.members[index].answer)
 			}
 			if payer != 0 && added != (obstacle{}) && !s.isRemote(current, index) {
@@ -135,9 +177,9 @@ func (s *submission) sumObstacles(position int, obstacles map[block.AccountID]ob
 	}
 	for _, escrow := range s.steps[position-current.escrowCount : position] {
 		switch answer := &s.members[escrow.first].answer; {
-		case !escrow.isFinished():
+		case !escrow.isFinished() && !escrow.isRepeated:
 			sum.isDelayed = true
-		case answer.Refusal != receipt.RefusalUnknownAccount: // That fails the group, which returns the other escrows.
+		case answer.GetUnknownPayer(s.operations[escrow.first].From) == 0: // An unknown payer fails the group, which returns the other escrows.
 			sum.add(findObstacle(s.operations[escrow.first].From, answer))
 		}
 	}
@@ -149,13 +191,13 @@ func (s *submission) refuseStep(current *step, refusal receipt.Refusal) {
 	s.waitingCount--
 	for index := current.first; index < current.end; index++ {
 		answer, payer := &s.members[index].answer, s.operations[index].From
-		// A remote member without an escrow has been reported.
-		if s.isRemote(current, index) {
+		switch {
+		case !s.isRemote(current, index):
+			*answer, s.members[index].isDeferred = receipt.NewRefused(payer.Shard(s.routes.ShardCount), refusal), false
+			s.reportAnswer(index, *answer, true)
+		case answer.IsEscrow: // Its own step reports a remote member without an escrow.
 			s.reportAnswer(index, answer.ToUndecided(), true)
-			continue
 		}
-		*answer = receipt.NewRefused(payer.Shard(s.routes.ShardCount), refusal)
-		s.reportAnswer(index, *answer, true)
 	}
 }
 
@@ -164,8 +206,15 @@ func (s *submission) startStep(position int, next *batch) {
 	current.isStarted, current.openCount = true, current.end-current.first
 	s.waitingCount--
 	for index := current.first; index < current.end; index++ {
+		s.members[index].isDeferred = s.members[index].isDeferred && s.isRemote(current, index)
 		next.operations, next.targets = append(next.operations, s.buildOperation(current, index)), append(next.targets, target{position, index})
 	}
+}
+
+// isGroupStarted reports whether the group of the escrowStep at position has started.
+func (s *submission) isGroupStarted(position int) bool {
+	later := s.steps[position:]
+	return later[slices.IndexFunc(later, func(candidate step) bool { return candidate.kind == groupStep })].isStarted
 }
 
 // buildOperation returns the operation at index as current runs it.

@@ -72,6 +72,8 @@ type member struct {
 	answer receipt.Receipt
 	// isReported is set once the caller has the last update.
 	isReported bool
+	// isDeferred means that answer is a permanent refusal, which the caller gets only once no waiting step can cause a repetition.
+	isDeferred bool
 }
 
 // batch has the operations that go to the routers together, and their targets.
@@ -121,9 +123,13 @@ func (s *submission) recordUpdate(at target, stage block.Stage, update receipt.U
 	case answer.IsEscrow && answer.Status == receipt.StatusFinal:
 		if s.operations[at.index].Kind == block.KindCancel {
 			s.addStep(step{kind: cancellationStep, first: at.index, end: at.index + 1})
+		} else if s.steps[at.step].kind == escrowStep && s.isGroupStarted(at.step) { // The repetition has found the payer.
+			s.reportAnswer(at.index, answer.ToUndecided(), true)
 		}
 	case answer.IsEscrow, stage == block.StagePayout && !answer.Status.IsPending() && !answer.Status.IsOrdered():
 		s.reportAnswer(at.index, s.members[at.index].answer.ToUndecided(), true)
+	case s.waitingCount > 0 && update.Last && stage < block.StagePayout && answer.Status == receipt.StatusRefused && !answer.Refusal.IsTemporary():
+		s.members[at.index].isDeferred = true
 	default:
 		s.reportAnswer(at.index, answer, update.Last)
 	}

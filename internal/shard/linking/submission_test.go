@@ -56,6 +56,10 @@ func submit(t *testing.T, wait receipt.Wait, groups ...[]block.AccountID) *fixtu
 func (f *fixture) routeOperations(operations []block.Operation, _ receipt.Options, deliver func([]receipt.Update)) {
 	for index, operation := range operations {
 		f.routed = append(f.routed, fmt.Sprint(operation.ID[0], [...]string{"", "escrow", "payout", "failed"}[operation.GetStage()]))
+		if operation.GetStage() == block.StageFailed { // The answerer stays that of the member's own shard.
+			deliver([]receipt.Update{{Index: index, Last: true, Receipt: receipt.Receipt{Status: receipt.StatusRejected}}})
+			continue
+		}
 		f.answerers[operation.ID[0]] = func(answer receipt.Receipt, isLast bool) {
 			deliver([]receipt.Update{{Index: index, Last: isLast, Receipt: answer}})
 		}
@@ -100,16 +104,15 @@ func TestFailedMemberLetsTheCoordinatorRejectTheOthers(t *testing.T) {
 	f.finishOperations(receipt.NewRefused(2, receipt.RefusalConflict), 1)
 	f.finishOperations(escrowed, 2)
 	f.requireRouted("1escrow 2escrow 0 1failed 2payout")
-	f.finishOperations(receipt.Receipt{Status: receipt.StatusRejected}, 0, 1, 2)
+	f.finishOperations(receipt.Receipt{Status: receipt.StatusRejected}, 0, 2)
 	f.requireAnswers("rejected,refused:conflict,rejected")
 }
 
 func TestMemberThatMayRunInAResendStopsItsGroupAndItsLocalPayers(t *testing.T) {
 	for expected, answer := range map[string]receipt.Receipt{
-		"refused:overloaded,refused:overloaded,unknown,refused:overloaded":                receipt.NewRefused(2, receipt.RefusalOverloaded),
-		"refused:unavailable,dropped,unknown,refused:unavailable":                         {Status: receipt.StatusDropped},
-		"refused:unavailable,unknown,unknown,refused:unavailable":                         {Status: receipt.StatusAccepted, IsEscrow: true},
-		"refused:unavailable,refused:linked_operation_failed,unknown,refused:unavailable": {Status: receipt.StatusRefused, Refusal: receipt.RefusalLinked, Account: 50},
+		"refused:overloaded,refused:overloaded,unknown,refused:overloaded": receipt.NewRefused(2, receipt.RefusalOverloaded),
+		"refused:unavailable,dropped,unknown,refused:unavailable":          {Status: receipt.StatusDropped},
+		"refused:unavailable,unknown,unknown,refused:unavailable":          {Status: receipt.StatusAccepted, IsEscrow: true},
 	} {
 		f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2, 3}, []block.AccountID{1})
 		f.finishOperations(answer, 1)
@@ -117,6 +120,45 @@ func TestMemberThatMayRunInAResendStopsItsGroupAndItsLocalPayers(t *testing.T) {
 		f.requireRouted("1escrow 2escrow")
 		f.requireAnswers(expected)
 	}
+}
+
+func newUnknownPayerRefusal(refusal receipt.Refusal, payer block.AccountID) receipt.Receipt {
+	return receipt.Receipt{Status: receipt.StatusRefused, Refusal: refusal, Account: payer}
+}
+
+func TestRemoteMemberBehindAnUnknownPayerFailsItsGroup(t *testing.T) {
+	f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2, 3})
+	f.finishOperations(newUnknownPayerRefusal(receipt.RefusalLinked, 50), 1)
+	f.finishOperations(escrowed, 2)
+	f.requireRouted("1escrow 2escrow 0 1failed 2payout")
+	f.finishOperations(receipt.Receipt{Status: receipt.StatusRejected}, 0, 2)
+	f.requireAnswers("rejected,refused:linked_operation_failed,rejected")
+}
+
+func TestTransferOfAnUnknownPayerIsRepeatedWithItsGroup(t *testing.T) {
+	for expected, answer := range map[string]receipt.Receipt{
+		"refused:unknown_account,refused:unknown_account,rejected": newUnknownPayerRefusal(receipt.RefusalUnknownAccount, 1),
+		"final,final,rejected": final,
+	} {
+		f := submit(t, receipt.WaitFinal, []block.AccountID{1}, []block.AccountID{1, 2})
+		f.finishOperations(newUnknownPayerRefusal(receipt.RefusalUnknownAccount, 1), 0)
+		f.finishOperations(escrowed, 2)
+		f.requireRouted("0 2escrow 0 1 2payout")
+		f.requireAnswers(",,")
+		f.finishOperations(answer, 0, 1)
+		f.finishOperations(receipt.Receipt{Status: receipt.StatusRejected}, 2)
+		f.requireAnswers(expected)
+	}
+}
+
+func TestEscrowThatOnlyARepetitionFundsIsReported(t *testing.T) {
+	f := submit(t, receipt.WaitFinal, []block.AccountID{1}, []block.AccountID{1, 2})
+	f.finishOperations(newUnknownPayerRefusal(receipt.RefusalUnknownAccount, 1), 0)
+	f.finishOperations(newUnknownPayerRefusal(receipt.RefusalUnknownAccount, 2), 2)
+	f.requireRouted("0 2escrow 0 2escrow 1 2failed")
+	f.finishOperations(escrowed, 2)
+	f.finishOperations(receipt.Receipt{Status: receipt.StatusRejected}, 0, 1)
+	f.requireAnswers("rejected,rejected,unknown")
 }
 
 func TestGroupIsAcceptedOnlyByItsCoordinator(t *testing.T) {

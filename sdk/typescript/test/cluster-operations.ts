@@ -57,6 +57,19 @@ await test("operations", { concurrency: true }, async (context) => {
       await assert.rejects(ledger.transfer({ from: 4, to: 5, amount: 1, keepOpen: true }), /REFUSED: invalid: .*keepOpen/);
     }),
 
+    context.test("a group across shards behind an unknown payer", async () => {
+      const payers = [1_000_001, 1_000_001, 4];
+      const receipts = await ledger.createTransfers(payers.map((from, index) => ({ from, to: 7, amount: 9_000_000, linked: index === 1 })));
+      assert.deepEqual(
+        receipts.map(({ status, reason }) => [status, reason]),
+        [
+          [Status.REFUSED, "unknown_account"],
+          [Status.REFUSED, "unknown_account"],
+          [Status.REJECTED, "insufficient_funds"],
+        ],
+      );
+    }),
+
     context.test("limits", async () => {
       await ledger.setLimitProfile({ code: 7, dailyDebitLimit: 10 });
       await requireFinal(ledger.setAccountCodes([{ account: 5, code: 7 }]));
