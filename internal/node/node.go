@@ -1,5 +1,3 @@
-// Package node assembles one node: a client of the orderers, a proof dispatcher, the monitor of its peers, a router
-// for every shard, and a replica for each shard that the chain places here.
 package node
 
 import (

@@ -1,10 +1,3 @@
-// Package election decides which replica of a shard should lead. It is a pure state machine: Input goes in and a
-// Decision comes out. The chain grants epochs by compare-and-swap, so nothing here affects safety.
-//
-// There is one way to a new leader. Each replica votes by naming the newest epoch whose leader it sees working. Once a
-// majority names none, the best candidate claims the next epoch and adopts the longest list of unordered blocks that a
-// voter holds. One replica's bad link therefore deposes nobody. A planned handover is a leader that names a successor
-// and resigns, which is such a vote (handover.go).
 package election
 
 import (

@@ -1,0 +1,29 @@
+// Package election decides which replica of a shard should lead. It is a pure state machine: Input goes in and a
+// Decision comes out. The chain grants epochs by compare-and-swap, so nothing here affects safety.
+//
+// There is one way to a new leader. Each replica votes by naming the newest epoch whose leader it sees working. Once a
+// majority names none, the best candidate claims the next epoch and adopts the longest list of unordered blocks that a
+// voter holds. One replica's bad link therefore deposes nobody. A planned handover is a leader that names a successor
+// and resigns, which is such a vote (handover.go).
+//
+// # When the replicas vote
+//
+// They vote at once if the leader's address refuses connections. They vote after 125 ms to 1 s if it is silent, depending
+// on the recent gaps between its heartbeats, and after 1 s if its shard's loop is stuck.
+//
+// # When a leader hands over
+//
+//   - It is stopping or draining, or its disk is nearly full.
+//   - For about a second, its links, disk or orderers are far slower than another replica's, or it reaches no prover.
+//   - Its heartbeats pass but its large messages do not, so that a block lacks a majority of copies or a proposal gets no
+//     result.
+//   - A more preferred replica has been healthy for 5 s.
+//
+// It waits until the successor has its Merkle tree, seals its open block and resigns, so nothing is dropped.
+//
+// # Blocks that are not adopted
+//
+// A new leader that cannot fetch an adopted block resigns, and after its second attempt the next claim leaves that block
+// out. So does the claim after provers have refused a block. A replica whose blocks are refused twice in a row claims the
+// shard only every 3 minutes, or after a restart.
+package election
