@@ -17,6 +17,7 @@ import (
 type serverLoop interface {
 	Now() time.Time
 	GetQueueDelay() time.Duration
+	IsPeerCanceling() bool
 	Post(task func())
 }
 

@@ -63,6 +63,11 @@ func (c *Controller) SetCongestionMeters(forwards, reads *congestion.Meter, metr
 // ErrOverload is the error of a call that ShouldShed refuses.
 var ErrOverload = connect.NewError(connect.CodeResourceExhausted, "this node is short of CPU: retry later")
 
+// ObserveCancellations is Policy.ObserveCancellations.
+func (c *Controller) ObserveCancellations(now time.Time, queueDelay time.Duration) {
+	c.policy.ObserveCancellations(now, queueDelay)
+}
+
 // ShouldShed is Policy.ShouldShed. It must precede AdmitInline, and a call that it refuses holds nothing.
 func (c *Controller) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
 	return c.policy.ShouldShed(now, token, class, queueDelay)

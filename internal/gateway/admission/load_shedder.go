@@ -17,8 +17,8 @@ const (
 	graceTime = 2 * time.Second
 	// From severeCoreWait on, the several steps of a heartbeat approach its timeout. A busy host alone causes shorter waits.
 	severeCoreWait = 20 * time.Millisecond
-	// A wait in the socket above shedLimits.backlogDelay is a backlog once it has lasted for backlogTime, or within graceTime of another.
-	backlogTime = time.Second
+	// A wait in the socket above backlogDelay is a backlog once it has lasted for backlogTime, or within graceTime of another.
+	backlogDelay, backlogTime = 250 * time.Millisecond, time.Second
 	// guaranteedOperationRate is per core and second. That many single payments take about a quarter of the core.
 	guaranteedOperationRate = 12_000
 )
@@ -39,8 +39,8 @@ type shedLimits struct {
 	guaranteedRate, minRate float64
 	// probeRate replaces both for recoveryTime after a full window or a backlog, which prove that the cluster cannot serve them.
 	probeRate float64
-	// backlogDelay is 0 if no wait in the socket is a backlog.
-	backlogDelay time.Duration
+	// yieldsToAnyBacklog is false if only a backlog of canceled calls counts: see Policy.ObserveCancellations.
+	yieldsToAnyBacklog bool
 	// burst is admitted beyond that at the start of an overload. It covers the resends of a failover.
 	burst float64
 }
@@ -48,8 +48,8 @@ type shedLimits struct {
 // Reads have the lower targets, so they are shed first, and operations only if that is not enough. If even the refusals saturate a
 // node, flow control holds back calls while payments continue.
 var (
-	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 25, 250 * time.Millisecond, 256}
-	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 500, 0, 8192}
+	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 25, true, 256}
+	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 500, false, 8192}
 )
 
 // loadShedder bounds a node's queues by their delay. During an overload it refuses new work whenever a delay is above its
@@ -107,15 +107,11 @@ func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
 	if current.core > severeCoreWait {
 		s.coreExcess.extend(now, current.core)
 	}
-	hasBacklog := false
-	if s.limits.backlogDelay > 0 && current.queue > s.limits.backlogDelay {
-		s.queueExcess.extend(now, current.queue)
-		hasBacklog = now.Sub(s.queueExcess.start) >= backlogTime || now.Sub(s.probeEnd) < graceTime
+	if s.limits.yieldsToAnyBacklog && current.queue > backlogDelay {
+		s.observeBacklog(now, current.queue)
 	}
-	if current.isWindowFull || hasBacklog {
-		// The congestion has already lasted, so it gets no further burst.
-		s.overloadEnd, s.probeEnd = now.Add(recoveryTime), now.Add(recoveryTime)
-		s.guaranteed.deficit = max(s.guaranteed.deficit, s.limits.burst*s.coreCount)
+	if current.isWindowFull {
+		s.startProbing(now)
 	}
 	if s.limits.isExceeded(current) {
 		s.excess.extend(now, max(current.queue, current.core))
@@ -128,6 +124,20 @@ func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
 	}
 	// A stream's excess waits at its caller, where no delay shows it. It reaches the node to be refused only if cores are idle.
 	return s.overloadEnd.Sub(now) > recoveryTime/2 && current.core > spareCoreWait
+}
+
+// observeBacklog takes a queueDelay above backlogDelay.
+func (s *loadShedder) observeBacklog(now time.Time, queueDelay time.Duration) {
+	s.queueExcess.extend(now, queueDelay)
+	if now.Sub(s.queueExcess.start) >= backlogTime || now.Sub(s.probeEnd) < graceTime {
+		s.startProbing(now)
+	}
+}
+
+// startProbing applies probeRate. The congestion has already lasted, so it gets no further burst.
+func (s *loadShedder) startProbing(now time.Time) {
+	s.overloadEnd, s.probeEnd = now.Add(recoveryTime), now.Add(recoveryTime)
+	s.guaranteed.deficit = max(s.guaranteed.deficit, s.limits.burst*s.coreCount)
 }
 
 func (s *loadShedder) getGuaranteedRate(now time.Time) float64 {

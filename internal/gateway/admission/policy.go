@@ -151,6 +151,16 @@ func (p *Policy) getAccount(name string) *account {
 	return found.(*account)
 }
 
+// ObserveCancellations takes the queueDelay of a connection whose caller cancels most of its calls. If that is a backlog, the calls
+// that the node reads have already timed out. Operations then lose their guaranteed rate, so that refusals empty the sockets sooner.
+func (p *Policy) ObserveCancellations(now time.Time, queueDelay time.Duration) {
+	if queueDelay > backlogDelay {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.operationShedder.observeBacklog(now, queueDelay)
+	}
+}
+
 // ShouldShed reports whether to refuse a new call, which has waited for queueDelay, before its request is read.
 func (p *Policy) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
 	current := p.measureDelays(now, class, queueDelay)

@@ -70,3 +70,27 @@ func TestKnownBugResendsCanOutpaceTheRefusals(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "waited for under a second", checkTimelyPayments(8, 20))
 }
+
+// The guaranteed payments and the refusals together would take 1.17 cores of the one that the node has.
+func TestCallersThatTimeOutStillGetPaymentsAnswered(t *testing.T) {
+	const attemptInterval, paymentCost, refusalCost = time.Second / 700_000, 40 * time.Microsecond, time.Microsecond
+	const duration, maxTimelyDelay = 8 * time.Second, 500 * time.Millisecond
+	p, timelyCount := NewPolicy(testMemoryBytes, 1, Meter{getNoWait, getNoWait}), 0
+	for sendTime, elapsed := time.Duration(0), time.Duration(0); elapsed < duration; sendTime += attemptInterval {
+		elapsed = max(elapsed, sendTime)
+		now, queueDelay := testStart.Add(elapsed), elapsed-sendTime
+		p.ObserveCancellations(now, queueDelay)
+		if p.ShouldShed(now, Token{}, ClassPayment, queueDelay) {
+			elapsed += refusalCost
+			continue
+		}
+		p.AdmitOperations(now, Token{}, 1, keepPrefix)
+		elapsed += paymentCost
+		if elapsed >= duration-2*time.Second && queueDelay < maxTimelyDelay {
+			timelyCount++
+		}
+	}
+	if rate := timelyCount / 2; rate < 6000 {
+		t.Errorf("%d payments a second waited for under %s, expected at least 6,000 of the possible 7,700", rate, maxTimelyDelay)
+	}
+}

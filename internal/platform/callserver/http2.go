@@ -73,6 +73,7 @@ type http2Protocol struct {
 	// receiveWindow + unreturnedBytes + the bodies that handlers have not read == connectionWindowBytes.
 	receiveWindow, unreturnedBytes int
 
+	cancellations              cancellationCounter
 	settingCount, decodedBytes int
 	// pingTime is zero unless a ping awaits any frame. idleTime is when the last stream ended.
 	readTime, pingTime, idleTime, goAwayTime time.Time
@@ -106,6 +107,7 @@ func (p *http2Protocol) consumeInput(input []byte) (count int) {
 		p.state, count = http2Settings, len(http2.ClientPreface)
 	}
 	p.connection.loop.shedCache.reset()
+	p.connection.loop.queueMeter.isPeerCanceling = p.cancellations.restartCount(p.lastStreamID)
 	for p.decodedBytes = 0; p.connection.state == stateOpen && len(input)-count >= frameHeaderBytes; {
 		rest := input[count:]
 		size := frameHeaderBytes + (int(rest[0])<<16 | int(rest[1])<<8 | int(rest[2]))
@@ -127,6 +129,9 @@ func (p *http2Protocol) consumeInput(input []byte) (count int) {
 
 func (p *http2Protocol) readFrame(data []byte) {
 	p.readTime, p.pingTime = p.connection.loop.now, time.Time{}
+	if p.consumeShedFrame(data) {
+		return
+	}
 	p.frameReader.Reset(data)
 	frame, err := p.framer.ReadFrame()
 	p.frameReader.Reset(nil)
@@ -178,7 +183,7 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 		if p.isIdle(frame.StreamID) {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		}
-		p.cancelStream(frame.StreamID, ErrCanceled)
+		p.handleReset(frame.StreamID, frame.ErrCode)
 	case *http2.PriorityFrame:
 		if frame.StreamDep == frame.StreamID {
 			return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeProtocol}
@@ -191,6 +196,14 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 	return nil
 }
 
+// handleReset takes the peer's RST_STREAM frame for a stream that is not idle.
+func (p *http2Protocol) handleReset(streamID uint32, code http2.ErrCode) {
+	if code == http2.ErrCodeCancel {
+		p.cancellations.canceledCount++
+	}
+	p.cancelStream(streamID, ErrCanceled)
+}
+
 func (p *http2Protocol) handleData(frame *http2.DataFrame) error {
 	// size includes padding.
 	data, size := frame.Data(), int(frame.Length)
@@ -199,10 +212,10 @@ func (p *http2Protocol) handleData(frame *http2.DataFrame) error {
 	} else if size > p.receiveWindow {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
-	p.receiveWindow -= size
-	if p.discardShedData(frame) {
+	if p.discardShedData(frame.StreamID, size, frame.StreamEnded()) {
 		return nil
 	}
+	p.receiveWindow -= size
 	call := p.streams[frame.StreamID]
 	if code := checkData(call, frame); code != http2.ErrCodeNo {
 		p.returnConnectionWindow(size)

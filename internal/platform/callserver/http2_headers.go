@@ -45,9 +45,6 @@ func (p *http2Protocol) handleHeaders(frame *http2.HeadersFrame) error {
 	if frame.StreamID%2 == 0 {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	if p.shedRepeatedBlock(frame) {
-		return nil
-	}
 	p.block = headerBlock{
 		call: newCall(p.connection, 2), streamID: frame.StreamID, startTime: p.connection.loop.now,
 		endsStream: frame.StreamEnded(), isMalformed: frame.HasPriority() && frame.Priority.StreamDep == frame.StreamID,

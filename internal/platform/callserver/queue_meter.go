@@ -11,6 +11,21 @@ type queueMeter struct {
 	// wasTruncated is set if the last poll may have left out ready sockets.
 	wasTruncated bool
 	delay        time.Duration
+	// isPeerCanceling belongs to the same read as delay.
+	isPeerCanceling bool
+}
+
+// cancellationCounter compares the streams that an HTTP/2 peer cancels with those that it opens.
+type cancellationCounter struct {
+	// canceledCount covers the input since the peer's greatest stream ID was startStreamID.
+	canceledCount, startStreamID uint32
+}
+
+// restartCount reports whether the peer has canceled over half as many streams as it has opened since the last call.
+func (c *cancellationCounter) restartCount(lastStreamID uint32) bool {
+	openedCount, canceledCount := (lastStreamID-c.startStreamID+1)/2, c.canceledCount
+	*c = cancellationCounter{startStreamID: lastStreamID}
+	return 2*canceledCount > openedCount
 }
 
 func (m *queueMeter) startPass(now time.Time, eventCount int) {
@@ -25,7 +40,7 @@ func (m *queueMeter) observeRead(now time.Time, backlogStart *time.Time, hasFill
 	if backlogStart.IsZero() {
 		*backlogStart = m.emptyTime
 	}
-	m.delay = now.Sub(*backlogStart)
+	m.delay, m.isPeerCanceling = now.Sub(*backlogStart), false
 	if !hasFilledBuffer {
 		*backlogStart = time.Time{}
 	}
@@ -34,3 +49,7 @@ func (m *queueMeter) observeRead(now time.Time, backlogStart *time.Time, hasFill
 // GetQueueDelay returns an upper bound of how long the input that the loop has read last had waited for it. While a connection's
 // backlog lasts, that is the backlog's age. Only the loop's goroutine may call it.
 func (l *Loop) GetQueueDelay() time.Duration { return l.queueMeter.delay }
+
+// IsPeerCanceling reports whether the previous read of the connection that the loop has read last canceled most calls, as a peer
+// does whose calls time out. Only the loop's goroutine may call it.
+func (l *Loop) IsPeerCanceling() bool { return l.queueMeter.isPeerCanceling }

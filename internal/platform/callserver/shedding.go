@@ -1,6 +1,8 @@
 package callserver
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -75,15 +77,35 @@ func (p *http2Protocol) canQueueRefusal(refusal *Refusal) bool {
 	return p.connection.loop.shedStreamCount < maxShedStreams && int64(len(refusal.Response.Body)) <= p.initialSendWindow
 }
 
-// shedRepeatedBlock reports whether frame repeats the header block of a shed call, and is shed without being decoded.
-func (p *http2Protocol) shedRepeatedBlock(frame *http2.HeadersFrame) bool {
-	refusal := p.connection.loop.shedCache.blocks[string(frame.HeaderBlockFragment())]
-	if refusal == nil || frame.Flags != http2.FlagHeadersEndHeaders || frame.StreamID <= p.lastStreamID || p.state != http2Serving ||
-		!p.hasRoomForCall() || !p.canQueueRefusal(refusal) {
+// consumeShedFrame handles the plain frames of shed calls without the framer, which would take nearly half of their time. It
+// returns false, without any effect, for every other frame and for an invalid one. data is one complete frame.
+func (p *http2Protocol) consumeShedFrame(data []byte) bool {
+	if !p.isShedding || p.block.call != nil {
 		return false
 	}
-	p.lastStreamID, p.lastServedID = frame.StreamID, frame.StreamID
-	p.queueRefusal(shedStream{refusal: refusal, id: frame.StreamID})
+	flags, streamID, payload := http2.Flags(data[4]), binary.BigEndian.Uint32(data[5:])&math.MaxInt32, data[frameHeaderBytes:]
+	switch http2.FrameType(data[3]) {
+	case http2.FrameHeaders:
+		return flags == http2.FlagHeadersEndHeaders && p.shedRepeatedBlock(streamID, payload)
+	case http2.FrameData:
+		return flags == http2.FlagDataEndStream && p.discardShedData(streamID, len(payload), true)
+	case http2.FrameRSTStream:
+		if len(payload) == 4 && !p.isIdle(streamID) {
+			p.handleReset(streamID, http2.ErrCode(binary.BigEndian.Uint32(payload)))
+			return true
+		}
+	}
+	return false
+}
+
+// shedRepeatedBlock reports whether block repeats that of a shed call, and is shed without being decoded.
+func (p *http2Protocol) shedRepeatedBlock(streamID uint32, block []byte) bool {
+	refusal := p.connection.loop.shedCache.blocks[string(block)]
+	if refusal == nil || streamID%2 == 0 || streamID <= p.lastStreamID || p.state != http2Serving || !p.hasRoomForCall() || !p.canQueueRefusal(refusal) {
+		return false
+	}
+	p.lastStreamID, p.lastServedID = streamID, streamID
+	p.queueRefusal(shedStream{refusal: refusal, id: streamID})
 	return true
 }
 
@@ -193,14 +215,15 @@ func (r *Refusal) encodeFields(l *Loop) {
 	}
 }
 
-// discardShedData reports whether frame continues the request of a shedStream.
-func (p *http2Protocol) discardShedData(frame *http2.DataFrame) bool {
-	stream := p.findShedStream(frame.StreamID)
-	if stream == nil || stream.hasRequestEnded {
+// discardShedData reports whether a DATA frame of size bytes continues the request of a shedStream, within the connection's window.
+func (p *http2Protocol) discardShedData(streamID uint32, size int, endsStream bool) bool {
+	stream := p.findShedStream(streamID)
+	if stream == nil || stream.hasRequestEnded || size > p.receiveWindow {
 		return false
 	}
-	stream.hasRequestEnded = frame.StreamEnded()
-	p.returnConnectionWindow(int(frame.Length))
+	stream.hasRequestEnded = endsStream
+	p.receiveWindow -= size
+	p.returnConnectionWindow(size)
 	return true
 }
 

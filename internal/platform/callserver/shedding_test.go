@@ -221,3 +221,67 @@ func TestRefusalWaitsForTheEndOfItsRequestBeforeItTakesACall(t *testing.T) {
 	requireEqual(t, "the calls before and after the delay", fmt.Sprint(receive(t, callCounts), receive(t, callCounts)), "0 1")
 	requireEqual(t, "the response", c.readBodies(1)[1], "shed")
 }
+
+func TestLoopReportsAPeerThatCancelsMostCalls(t *testing.T) {
+	for _, test := range []struct {
+		path       string
+		code       http2.ErrCode
+		resetCount uint32
+		expected   bool
+	}{
+		{"/shed", http2.ErrCodeCancel, 6, true},
+		{"/short", http2.ErrCodeCancel, 6, true},
+		{"/shed", http2.ErrCodeCancel, 5, false},
+		{"/shed", http2.ErrCodeNo, 10, false},
+	} {
+		server := newTestOwner().start(t, Options{LoopCount: 1})
+		c, l, results := server.dialHTTP2(t), server.loops[0], make(chan bool, 2)
+		requireNoError(t, c.framer.WritePing(false, [8]byte{}))
+		readFrame[*http2.PingFrame](c)
+		var input bytes.Buffer
+		writer := newFrameWriter(&input)
+		for index := range uint32(10) {
+			writer.writeCall(2*index+1, test.path, "heavy")
+			if index < test.resetCount {
+				_ = writer.framer.WriteRSTStream(2*index+1, test.code)
+			}
+		}
+		l.Post(func() {
+			l.forEachConnection(func(accepted *connection) {
+				accepted.processInput(input.Bytes())
+				for range 2 {
+					accepted.processInput(nil)
+					results <- l.IsPeerCanceling()
+				}
+			})
+		})
+		requireEqual(t, fmt.Sprintf("the results of the next two reads after %+v", test), fmt.Sprint(receive(t, results), receive(t, results)), fmt.Sprint(test.expected, false))
+	}
+}
+
+func TestInvalidFramesOfShedCallsEndTheConnection(t *testing.T) {
+	const block = "\x83\x86\x04\x05/shed\x17\x05heavy"
+	for name, test := range map[string]struct {
+		write    func(*http2.Framer)
+		expected http2.ErrCode
+	}{
+		"even stream": {func(f *http2.Framer) {
+			_ = f.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 6, []byte(block))
+		}, http2.ErrCodeProtocol},
+		"reset of an idle stream": {func(f *http2.Framer) { _ = f.WriteRSTStream(5, http2.ErrCodeCancel) }, http2.ErrCodeProtocol},
+		"short reset":             {func(f *http2.Framer) { _ = f.WriteRawFrame(http2.FrameRSTStream, 0, 3, []byte{0}) }, http2.ErrCodeFrameSize},
+		"data inside a header block": {func(f *http2.Framer) {
+			_ = f.WriteRawFrame(http2.FrameHeaders, 0, 5, []byte(block))
+			_ = f.WriteData(3, true, nil)
+		}, http2.ErrCodeProtocol},
+	} {
+		c := newTestOwner().start(t, Options{LoopCount: 1}).dialHTTP2(t)
+		c.writeTogether(func() {
+			for _, streamID := range []uint32{1, 3} {
+				_ = c.framer.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, []byte(block))
+			}
+			test.write(c.framer)
+		})
+		requireEqual(t, "the error code after "+name, readFrame[*http2.GoAwayFrame](c).ErrCode, test.expected)
+	}
+}
