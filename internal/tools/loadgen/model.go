@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -158,7 +159,11 @@ func (m *model) limitHeadroom(account uint64, limit int64, answer string) {
 
 func (m *model) loadOpeningBalances(ctx context.Context, ledger *client.Client, progress io.Writer) error {
 	var heldMutex sync.Mutex
+	var unsupportedAccount atomic.Uint64
 	_, err := m.scanAccounts(ctx, ledger, progress, func(actual *client.Account, expected *modelAccount) {
+		if actual.Closed || actual.Overdrawn > 0 {
+			unsupportedAccount.Store(actual.ID)
+		}
 		if actual.Held > 0 {
 			heldMutex.Lock()
 			defer heldMutex.Unlock()
@@ -169,6 +174,9 @@ func (m *model) loadOpeningBalances(ctx context.Context, ledger *client.Client, 
 			expected.headroom = int64(actual.Available)
 		}
 	})
+	if account := unsupportedAccount.Load(); err == nil && account != 0 {
+		return fmt.Errorf("account %d is closed or in debt, so its answers cannot be checked: use a test cluster without such accounts", account)
+	}
 	return err
 }
 

@@ -89,6 +89,20 @@ func TestCorrectLedgerPassesOnEachInterface(t *testing.T) {
 	}
 }
 
+func TestClosedOrOverdrawnAccountIsRefusedBeforeAnyPayment(t *testing.T) {
+	for name, account := range map[string]*pollardv1.Account{"closed": {Closed: true}, "overdrawn": {Overdrawn: 5}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := fakeledger.Start(t, fakeledger.Hooks{Read: func(response *pollardv1.GetAccountsResponse) {
+				response.Accounts[0].Closed, response.Accounts[0].Overdrawn = account.Closed, account.Overdrawn
+			}})
+			_, err := Run(t.Context(), newTestOptions(cluster))
+			if err == nil || !strings.Contains(err.Error(), "is closed or in debt") || len(cluster.Changes) > 0 {
+				t.Errorf("the run changed %d accounts and returned %v, expected no change and a refusal", len(cluster.Changes), err)
+			}
+		})
+	}
+}
+
 func TestWrongAnswersAreCounted(t *testing.T) {
 	type (
 		cluster  = fakeledger.Cluster
