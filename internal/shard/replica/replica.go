@@ -1,10 +1,3 @@
-// Package replica is one replica of one shard. It follows the chain into its store, repairs itself from its peers,
-// answers reads, and does the I/O of the election and, while the chain grants it the shard's epoch, of the leader.
-//
-// Shards run no consensus of their own. The chain decides who leads and which blocks are final, so timing and failure
-// detection affect only liveness.
-//
-// Every function runs on Options.Loop unless it says otherwise, and none of them waits for the disk.
 package replica
 
 import (
