@@ -15,6 +15,14 @@ const (
 	// A long link gets one part in jitterDivisor of its time in addition, since its delay varies without any queue.
 	jitterDivisor   = 4
 	maxWindowChunks = 64
+	// Between regions a chunk may also be late by jitterFactor times the mean difference between consecutive chunks, up to
+	// maxJitterDelay. A standing queue adds nothing to that difference. Each sample weighs one part in jitterSampleCount.
+	jitterFactor, jitterSampleCount = 3, 8
+	maxJitterDelay                  = 60 * time.Millisecond
+	// minDownloadCount downloads are admitted before the window has grown, since each first waits seconds for its source's snapshot.
+	minDownloadCount = 8
+	// Sources whose round trips differ by less than roundTripResolution count as equally near.
+	roundTripResolution = 20 * time.Millisecond
 	// One chunk at a time still takes half of a link that other messages need. So after a chunk that was late without another
 	// in front of it, its source pauses for pauseRatio times that delay, up to maxPause.
 	pauseRatio = 4
@@ -42,10 +50,24 @@ type sourceState struct {
 	minTime time.Duration
 	// isCongested means that the last chunk without another in front of it was late.
 	isCongested bool
+	// roundTrip is the argument of SetRoundTrip.
+	roundTrip time.Duration
+	// lastTime is the time of the last full chunk, and jitter the mean difference between two consecutive ones.
+	lastTime, jitter time.Duration
 }
 
 // getAllowedDelay returns the time by which a chunk may exceed minTime.
 func (s *sourceState) getAllowedDelay() time.Duration { return targetDelay + s.minTime/jitterDivisor }
+
+// recordChunk takes the time of a full chunk.
+func (s *sourceState) recordChunk(elapsed time.Duration) (isLate bool) {
+	// A larger difference may be that between two scales on a link that has become slow.
+	if difference := (elapsed - s.lastTime).Abs(); s.roundTrip > 0 && s.lastTime > 0 && difference <= maxJitterDelay {
+		s.jitter += (difference - s.jitter) / jitterSampleCount
+	}
+	s.lastTime, s.minTime = elapsed, min(elapsed, cmp.Or(s.minTime, elapsed))
+	return elapsed-s.minTime > s.getAllowedDelay()+min(jitterFactor*s.jitter, maxJitterDelay)
+}
 
 type chunk struct {
 	source   *sourceState
@@ -74,13 +96,17 @@ const (
 
 func (l *chunkLimit) isReached() bool { return l.activeCount > int(l.extraChunks) }
 
-// countMissingDownloads includes a spare one, which keeps the limit reached while another starts or ends.
-func (l *chunkLimit) countMissingDownloads(priority Priority) int {
-	count := int(l.extraChunks) + 2
+// countDownloads counts those of priority and of the earlier ones.
+func (l *chunkLimit) countDownloads(priority Priority) (count int) {
 	for _, downloadCount := range l.downloadCounts[:priority+1] {
-		count -= downloadCount
+		count += downloadCount
 	}
 	return count
+}
+
+// countMissingDownloads includes a spare one, which keeps the limit reached while another starts or ends.
+func (l *chunkLimit) countMissingDownloads(priority Priority) int {
+	return int(l.extraChunks) + 2 - l.countDownloads(priority)
 }
 
 // adjust changes the limit by one chunk per round trip, and raises it only while it is reached.
@@ -95,17 +121,24 @@ func (l *chunkLimit) adjust(isLate bool) {
 // TryAdmitDownload reports whether the window needs another download to stay full, and then counts it until
 // FinishDownload. More would only take turns: each would last longer, and its source might take it for abandoned.
 //
-// source is a candidate at which this download has failed least often, by failureCounts. Among those it is the first that
-// lacks the most downloads, so each serves in proportion to its speed.
+// source is a candidate at which this download has failed least often, by failureCounts. Among those it is the nearest that lacks
+// a download, and then the first that lacks the most, so each serves in proportion to its speed.
 func (w *Window) TryAdmitDownload(priority Priority, candidates []string, failureCounts map[string]int) (source string, isAdmitted bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	source = slices.MinFunc(candidates, func(a, b string) int {
-		return cmp.Or(failureCounts[a]-failureCounts[b], w.getSource(b).countMissingDownloads(priority)-w.getSource(a).countMissingDownloads(priority))
-	})
-	state := w.getSource(source)
-	isAdmitted = min(state.countMissingDownloads(priority), w.total.countMissingDownloads(priority)) > 0 &&
-		(priority == Foreground || w.total.downloadCounts[Foreground] == 0)
+	getRank := func(name string) []int {
+		state := w.getSource(name)
+		missingCount := state.countMissingDownloads(priority)
+		return []int{failureCounts[name], -min(missingCount, 1), int(state.roundTrip / roundTripResolution), -missingCount}
+	}
+	source = slices.MinFunc(candidates, func(a, b string) int { return slices.Compare(getRank(a), getRank(b)) })
+	state, hasRoom := w.getSource(source), w.total.countMissingDownloads(priority) > 0
+	if priority == Foreground {
+		hasRoom = hasRoom || w.total.countDownloads(priority) < minDownloadCount
+	} else {
+		hasRoom = hasRoom && w.total.countDownloads(Foreground) == 0
+	}
+	isAdmitted = hasRoom && state.countMissingDownloads(priority) > 0
 	if isAdmitted {
 		state.downloadCounts[priority]++
 		w.total.downloadCounts[priority]++
@@ -126,17 +159,24 @@ func (w *Window) FinishDownload(priority Priority, source string, hasFailed bool
 	w.total.downloadCounts[priority]--
 }
 
+// SetRoundTrip takes at most the round trip to source, and 0 within a region.
+func (w *Window) SetRoundTrip(source string, roundTrip time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.getSource(source).roundTrip = roundTrip
+}
+
 // ComputeChunkScale returns the multiple of the usual size that the next chunk from source should have. A download has one chunk
-// in flight, so only larger ones let it fill a long link. roundTrip is at most that of the link, and 0 for a short one.
-func (w *Window) ComputeChunkScale(source string, roundTrip time.Duration) int {
+// in flight, so only larger ones let it fill a long link.
+func (w *Window) ComputeChunkScale(source string) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	state := w.getSource(source)
-	if roundTrip == 0 || state.minTime == 0 || state.isCongested {
+	if state.roundTrip == 0 || state.minTime == 0 || state.isCongested {
 		return 1
 	}
 	// A quarter of the allowed delay is left for jitter.
-	transmissionTime := max(state.minTime-roundTrip, time.Millisecond)
+	transmissionTime := max(state.minTime-state.roundTrip, time.Millisecond)
 	return min(1+int(state.getAllowedDelay()*3/4/transmissionTime), MaxChunkScale)
 }
 
@@ -172,8 +212,7 @@ func (w *Window) finishChunk(loop eventloop.Loop, finished *chunk, elapsed time.
 	defer w.mutex.Unlock()
 	source, isLate := finished.source, false
 	if isFull {
-		source.minTime = min(elapsed, cmp.Or(source.minTime, elapsed))
-		isLate = elapsed-source.minTime > source.getAllowedDelay()
+		isLate = source.recordChunk(elapsed)
 		if finished.isFirst {
 			source.isCongested = isLate
 		}

@@ -1,6 +1,8 @@
 package chunked
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -244,11 +246,12 @@ func TestOneDownloadScalesItsChunksToALongLink(t *testing.T) {
 		scheduler := simulator.NewScheduler(1)
 		loop := scheduler.NewProcess().NewLoop("downloads")
 		var window Window
+		window.SetRoundTrip("peer", roundTrip)
 		scaleCounts := map[int]int{}
 		var download func()
 		download = func() {
 			window.Start(loop, Foreground, "peer", time.Second, func(finish func(bool)) {
-				scale, chunkTime := window.ComputeChunkScale("peer", roundTrip), link.chunkTime
+				scale, chunkTime := window.ComputeChunkScale("peer"), link.chunkTime
 				if scheduler.Now() > time.Second {
 					scaleCounts[scale]++
 					chunkTime = link.laterChunkTime
@@ -266,8 +269,99 @@ func TestOneDownloadScalesItsChunksToALongLink(t *testing.T) {
 		if expectedCount == 0 || len(scaleCounts) > 1 || scaleCounts[MaxChunkScale] > 1 {
 			t.Errorf("link %v had %d chunks of the expected scale, and these others: %v", link, expectedCount, scaleCounts)
 		}
-		if scale := window.ComputeChunkScale("peer", 0); scale != 1 {
+		window.SetRoundTrip("peer", 0)
+		if scale := window.ComputeChunkScale("peer"); scale != 1 {
 			t.Errorf("a short link has the scale %d, expected 1", scale)
+		}
+	}
+}
+
+func TestDownloadsComeFromTheNearestSourceWithRoom(t *testing.T) {
+	var window Window
+	window.SetRoundTrip("near", 30*time.Millisecond)
+	window.SetRoundTrip("distant", 70*time.Millisecond)
+	var actual []string
+	for {
+		source, isAdmitted := window.TryAdmitDownload(Foreground, []string{"distant", "near"}, nil)
+		if !isAdmitted {
+			break
+		}
+		actual = append(actual, source)
+	}
+	if expected := []string{"near", "near", "distant", "distant"}; !slices.Equal(actual, expected) {
+		t.Errorf("the sources are %v, expected %v", actual, expected)
+	}
+}
+
+// stateCopyModel is an emptied node of the national target. Its 8 states of 250 MB come from other regions through one link.
+type stateCopyModel struct {
+	// linkTime is a usual chunk's time on the node's link, and maxJitter the most that busy machines add to a request.
+	linkTime, maxJitter time.Duration
+}
+
+// run returns the time of all copies, and the longest queue before the link.
+func (m stateCopyModel) run() (duration, maxQueueTime time.Duration) {
+	const stateCount, chunkCount, snapshotTime, diskTime, pollInterval = 8, 477, 5 * time.Second, 3 * time.Millisecond, 100 * time.Millisecond
+	roundTrips := map[string]time.Duration{}
+	scheduler := simulator.NewScheduler(1)
+	loop := scheduler.NewProcess().NewLoop("downloads")
+	var window Window
+	var idleTime time.Duration
+	var requestChunks func(source string, count int)
+	requestChunks = func(source string, count int) {
+		if count <= 0 {
+			window.FinishDownload(Foreground, source, false)
+			duration = scheduler.Now()
+			return
+		}
+		window.Start(loop, Foreground, source, time.Second, func(finish func(bool)) {
+			scale := window.ComputeChunkScale(source)
+			loop.AfterFunc(roundTrips[source]+scheduler.DrawDuration(0, m.maxJitter), func() {
+				queueTime := max(0, idleTime-scheduler.Now())
+				idleTime, maxQueueTime = scheduler.Now()+queueTime+time.Duration(scale)*m.linkTime, max(maxQueueTime, queueTime)
+				loop.AfterFunc(idleTime-scheduler.Now()+time.Duration(scale)*diskTime, func() {
+					finish(true)
+					requestChunks(source, count-scale)
+				})
+			})
+		})
+	}
+	for index := range stateCount {
+		near, distant := fmt.Sprint("near-", index%4), fmt.Sprint("distant-", index%4)
+		roundTrips[near], roundTrips[distant] = 60*time.Millisecond, 70*time.Millisecond
+		window.SetRoundTrip(near, roundTrips[near])
+		window.SetRoundTrip(distant, roundTrips[distant])
+		eventloop.Repeat(loop, pollInterval, func() bool {
+			source, isAdmitted := window.TryAdmitDownload(Foreground, []string{distant, near}, nil)
+			if isAdmitted {
+				loop.AfterFunc(snapshotTime, func() { requestChunks(source, chunkCount) })
+			}
+			return !isAdmitted
+		})
+	}
+	scheduler.RunFor(time.Hour)
+	return duration, maxQueueTime
+}
+
+// TestJitterDoesNotSlowTheCopyOfStates leaves 20 of the 60 s of a repair to the start of the node and to the replay.
+func TestJitterDoesNotSlowTheCopyOfStates(t *testing.T) {
+	const linkTime, maxDuration = 4 * time.Millisecond, 40 * time.Second
+	for _, maxJitter := range []time.Duration{0, 20 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond} {
+		duration, maxQueueTime := stateCopyModel{linkTime, maxJitter}.run()
+		t.Logf("with a jitter of %v: %v, and a queue of up to %v", maxJitter, duration, maxQueueTime)
+		if duration > maxDuration {
+			t.Errorf("with a jitter of %v the copies took %v, expected at most %v", maxJitter, duration, maxDuration)
+		}
+	}
+}
+
+func TestJitterAllowsOnlyAShortQueueBeforeASlowLink(t *testing.T) {
+	const linkTime, queueTimeLimit = 40 * time.Millisecond, 200 * time.Millisecond
+	for _, maxJitter := range []time.Duration{0, 80 * time.Millisecond} {
+		duration, maxQueueTime := stateCopyModel{linkTime, maxJitter}.run()
+		t.Logf("with a jitter of %v: %v, and a queue of up to %v", maxJitter, duration, maxQueueTime)
+		if maxQueueTime > queueTimeLimit {
+			t.Errorf("with a jitter of %v the queue reached %v, expected at most %v", maxJitter, maxQueueTime, queueTimeLimit)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -12,7 +11,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
@@ -71,6 +69,10 @@ func newDownloader(env *environment, owner downloadOwner, priority chunked.Prior
 // tryStartDownload returns the source that it has chosen among candidates, or false if the node has enough downloads.
 func (d *downloader) tryStartDownload(candidates []string, acceptsStateOnly bool) (source string, isStarted bool) {
 	env := d.env
+	for _, member := range env.listPeers() {
+		// An allowance is at most half of the shortest round trip.
+		env.CopyWindow.SetRoundTrip(member.Name, 2*member.Allowance)
+	}
 	source, isAdmitted := env.CopyWindow.TryAdmitDownload(d.priority, candidates, d.failureCounts)
 	if !isAdmitted {
 		return "", false
@@ -92,13 +94,10 @@ func (d *downloader) tryStartDownload(candidates []string, acceptsStateOnly bool
 }
 
 func (d *downloader) computeChunkScale(source string) uint32 {
-	members := d.env.listPeers()
-	index := slices.IndexFunc(members, func(member peers.Member) bool { return member.Name == source })
-	if index < 0 || chain.GetActiveVersion(d.env.view.Config) < version.V5 {
+	if chain.GetActiveVersion(d.env.view.Config) < version.V5 {
 		return 0
 	}
-	// An allowance is at most half of the shortest round trip.
-	return uint32(d.env.CopyWindow.ComputeChunkScale(source, 2*members[index].Allowance))
+	return uint32(d.env.CopyWindow.ComputeChunkScale(source))
 }
 
 // abortDownload ends the download, if any, unless a chunk is being written.
