@@ -90,6 +90,7 @@ func (h *host) createReplica(snapshot *chain.Snapshot) {
 		LoadGenesis:    func() (*state.State, error) { return options.LoadGenesis(h.shard) },
 		DebtLimit:      block.ComputeDebtLimit(options.Genesis.GetSupply(), int(options.Genesis.GetShardCount())),
 		TreeBuildCount: &node.treeBuildCount,
+		CatchUpCount:   &node.catchUpCount,
 		Location:       node.location,
 		TakeEpoch:      h.takeEpoch, GetCondition: node.getReplicaCondition,
 		Logger: options.Logger, Metrics: node.shardMetrics, Tuning: options.Tuning,

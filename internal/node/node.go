@@ -93,8 +93,8 @@ type Node struct {
 
 	stopping, diskLow atomic.Bool
 	// hasConfig is set once OnConfig has had the first view's configuration.
-	hasConfig      atomic.Bool
-	treeBuildCount atomic.Int32
+	hasConfig                    atomic.Bool
+	treeBuildCount, catchUpCount atomic.Int32
 }
 
 // New starts a node. Its replicas open in the background once the node has reached an orderer.

@@ -27,6 +27,9 @@ import (
 var (
 	regionRate     = flag.Int("region-rate", 3000, "in BenchmarkRegions, the payments a second of all callers, who also read twice for each")
 	regionShards   = flag.Int("region-shards", 12, "in BenchmarkRegions, the number of shards")
+	regionAccounts = flag.Int("region-accounts", 120_000, "in BenchmarkRegions, the number of accounts")
+	faultPhase     = flag.Duration("fault-phase", 8*time.Second, "in BenchmarkRegions, the duration of a fault")
+	returnPhase    = flag.Duration("return-phase", 12*time.Second, "in BenchmarkRegions, the duration of the load after a fault")
 	regionNodes    = flag.Int("region-nodes", 2, "in BenchmarkRegions, the nodes of each region")
 	regionWorkers  = flag.Int("region-workers", 8, "in BenchmarkRegions, the sleeping prover workers of each region")
 	leaderZone     = flag.String("leader-zone", "", "in BenchmarkRegions, the argument of `pollard cluster set-leader-zone`")
@@ -42,9 +45,9 @@ var regionRoundTrips = [][]time.Duration{
 	{60 * time.Millisecond, 70 * time.Millisecond, 0},
 }
 
-// The load of BenchmarkRegions has these phases, of which the first is not measured.
+// The load of BenchmarkRegions begins with these phases, of which the first is not measured.
 const (
-	warmupPhase, normalPhase, faultPhase, returnPhase = 4 * time.Second, 4 * time.Second, 8 * time.Second, 12 * time.Second
+	warmupPhase, normalPhase = 4 * time.Second, 4 * time.Second
 	// generatorStartDelay lets all generators read their opening balances.
 	generatorStartDelay = 3 * time.Second
 )
@@ -55,6 +58,8 @@ type regionalCluster struct {
 	b       *testing.B
 	binary  string
 	regions []*region
+	// locations has the region of each process.
+	locations map[string]*region
 }
 
 // BenchmarkRegions measures the latencies of callers in three regions, through each fault and its end. It needs root.
@@ -78,6 +83,19 @@ func BenchmarkRegions(b *testing.B) {
 			c.measureFault(c.regions, func() func() {
 				process.Pause(b)
 				return func() { process.Resume(b) }
+			})
+		})
+	}
+	for _, name := range []string{"node restarted", "node emptied"} {
+		b.Run(name, func(b *testing.B) {
+			c := startRegionalCluster(b)
+			process := c.GetProcess(fmt.Sprint("node-", len(c.regions)**regionNodes))
+			c.measureFault(c.regions[:len(c.regions)-1], func() func() {
+				process.Kill(b)
+				if name == "node emptied" {
+					process.EraseData(b)
+				}
+				return func() { harness.RequireNoError(b, process.StartFromThread(c.locations[process.Name].enterNamespace)) }
 			})
 		})
 	}
@@ -140,6 +158,7 @@ func startConfiguredRegions(b *testing.B) []*region {
 func startRegionalCluster(b *testing.B) *regionalCluster {
 	c := &regionalCluster{Cluster: &harness.Cluster{Directory: b.TempDir()}, b: b, binary: harness.GetBinary(b), regions: startConfiguredRegions(b)}
 	topology, locations := map[string][]map[string]any{}, map[string]*region{}
+	c.locations = locations
 	addProcess := func(role string, location *region) map[string]any {
 		name := fmt.Sprint(role, "-", len(topology[role+"s"])+1)
 		fields := map[string]any{"name": name, "host": location.address, "zone": location.name, "port": 7400 + 10*len(locations)}
@@ -160,7 +179,7 @@ func startRegionalCluster(b *testing.B) *regionalCluster {
 	topologyPath := filepath.Join(b.TempDir(), "topology.yaml")
 	harness.RequireNoError(b, os.WriteFile(topologyPath, content, 0o600))
 	b.Setenv(testproof.SleepVariable, "1")
-	harness.RunCommand(b, "init", "--topology", topologyPath, "--cluster-dir", c.Directory, "--accounts=120000", fmt.Sprint("--shards=", *regionShards)).RequireSuccess(b)
+	harness.RunCommand(b, "init", "--topology", topologyPath, "--cluster-dir", c.Directory, fmt.Sprint("--accounts=", *regionAccounts), fmt.Sprint("--shards=", *regionShards)).RequireSuccess(b)
 
 	directory, err := config.Open(c.Directory)
 	harness.RequireNoError(b, err)
@@ -231,7 +250,7 @@ func (c *regionalCluster) measureFault(callerRegions []*region, startFault func(
 		arguments := strings.Fields(fmt.Sprintf(
 			"bench --json --retry-refusals --cross-shard 0.96 --skew 0.99 --skew-per-shard --batch-size 50 --batch-interval 5ms --rate %d --read-rate %d "+
 				"--partition %d --partition-count %d --start-at %s --warmup %s --duration %s %s",
-			rate, 2*rate, index, len(callerRegions), startTime.Format(time.RFC3339), warmupPhase, normalPhase+faultPhase+returnPhase, *generatorFlags))
+			rate, 2*rate, index, len(callerRegions), startTime.Format(time.RFC3339), warmupPhase, normalPhase+*faultPhase+*returnPhase, *generatorFlags))
 		generators.Go(func() error {
 			output, err := c.runClient(location, arguments...)
 			if err != nil {
@@ -242,10 +261,11 @@ func (c *regionalCluster) measureFault(callerRegions []*region, startFault func(
 	}
 	time.Sleep(time.Until(startTime.Add(warmupPhase + normalPhase)))
 	endFault := startFault()
-	time.Sleep(faultPhase)
+	time.Sleep(*faultPhase)
 	endFault()
 	harness.RequireNoError(c.b, generators.Wait())
 
+	c.b.Logf("the load began at %s", startTime.Format(time.TimeOnly))
 	for index, report := range reports {
 		c.reportLatencies(callerRegions[index].name, &report)
 	}

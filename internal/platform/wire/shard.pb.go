@@ -137,8 +137,10 @@ type ReplicaStatus struct {
 	Problem string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Unless 0, the sender's store began as a copy of the state after this block, and lacks the history up to it.
 	MissingHistoryNumber uint64 `protobuf:"varint,16,opt,name=missing_history_number,json=missingHistoryNumber,proto3" json:"missing_history_number,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Whether any replica of the sender's node opens its store or replays blocks. Set from cluster version 5 on.
+	IsNodeCatchingUp bool `protobuf:"varint,17,opt,name=is_node_catching_up,json=isNodeCatchingUp,proto3" json:"is_node_catching_up,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -281,6 +283,13 @@ func (x *ReplicaStatus) GetMissingHistoryNumber() uint64 {
 		return x.MissingHistoryNumber
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetIsNodeCatchingUp() bool {
+	if x != nil {
+		return x.IsNodeCatchingUp
+	}
+	return false
 }
 
 // BlockBody carries an encoded body, from the leader or in answer to a request.
@@ -2238,7 +2247,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vecho_micros\x18\x03 \x01(\x03R\n" +
 	"echoMicros\x12%\n" +
 	"\x0elatency_micros\x18\x04 \x01(\x03R\rlatencyMicros\x127\n" +
-	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\x80\x04\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\xaf\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2256,7 +2265,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04held\x18\r \x01(\v2\x17.pollard.wire.BlockListR\x04held\x12!\n" +
 	"\frefused_hash\x18\x0e \x01(\fR\vrefusedHash\x12\x18\n" +
 	"\aproblem\x18\x0f \x01(\tR\aproblem\x124\n" +
-	"\x16missing_history_number\x18\x10 \x01(\x04R\x14missingHistoryNumber\"\x88\x01\n" +
+	"\x16missing_history_number\x18\x10 \x01(\x04R\x14missingHistoryNumber\x12-\n" +
+	"\x13is_node_catching_up\x18\x11 \x01(\bR\x10isNodeCatchingUp\"\x88\x01\n" +
 	"\tBlockBody\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x129\n" +

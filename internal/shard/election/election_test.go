@@ -99,7 +99,7 @@ func (s *testShard) run(duration time.Duration) string {
 // TestScenarios runs the files in testdata. Each command may have these arguments, and then runs for=DURATION:
 //
 //	start replicas=(a,b,c)   creates the shard, the preferred leader first
-//	set NAME down | up | restart | stopping | avoids-leading | state-only | stalled | no-chain | warm | latency=D | lacks-prover=B | eligible=B | cut=(NAMES)
+//	set NAME down | up | restart | stopping | avoids-leading | state-only | stalled | no-chain | warm | latency=D | lacks-prover=B | eligible=B | catching-up=B | cut=(NAMES)
 //	wait [chain-electing=B] [step-delay=D]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -142,6 +142,8 @@ func TestScenarios(t *testing.T) {
 					r.member.Status.LacksProver = argument.Vals[0] == "true"
 				case "eligible":
 					r.member.Status.Eligible = argument.Vals[0] == "true"
+				case "catching-up":
+					r.member.Status.IsNodeCatchingUp = argument.Vals[0] == "true"
 				case "cut":
 					r.isCutOffTo = argument.Vals
 				default:

@@ -38,6 +38,8 @@ type record struct {
 	incarnation uint64
 	// The voter has been able to lead as well as this replica for fitTicks, and far better for betterTicks.
 	fitTicks, betterTicks int
+	// No replica of its node has been catching up for currentTicks.
+	currentTicks int
 	// hasProverAdvantage means that at the last tick it had a prover and this replica had none.
 	hasProverAdvantage bool
 	latency            detector.DelayEstimator
@@ -94,6 +96,10 @@ func (e *Election) observeVoters(input *Input) {
 		current.hasProverAdvantage = own.Status.GetLacksProver() && !voter.Status.GetLacksProver()
 		current.fitTicks++
 		current.betterTicks++
+		current.currentTicks++
+		if voter.Status.GetIsNodeCatchingUp() {
+			current.currentTicks = 0
+		}
 		switch {
 		case !isFit(voter, own):
 			current.fitTicks, current.betterTicks = 0, 0
@@ -136,7 +142,7 @@ func (e *Election) findSuccessor(input *Input) string {
 			continue
 		}
 		current := e.getRecord(voter)
-		isDueReturn := index < ownIndex && min(current.fitTicks, e.ticks-e.epochTick) >= stableTicks
+		isDueReturn := index < ownIndex && min(current.fitTicks, current.currentTicks, e.ticks-e.epochTick) >= stableTicks
 		isStalled := min(input.UnreplicatedTicks, current.fitTicks) >= input.getStallTicks()
 		if mustLeave || isStalled || !current.isInBackoff(e.ticks) && (isDueReturn || current.isLastinglyBetter()) {
 			return voter.Name

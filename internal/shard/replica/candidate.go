@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/election"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -120,6 +121,7 @@ func (c *candidate) newStatus() *wire.ReplicaStatus {
 		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.leadership.isHalted(),
 		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.leadership.hasStalledRecently() || missingNumber > 0,
 		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow, Problem: c.problem, MissingHistoryNumber: uint64(missingNumber),
+		IsNodeCatchingUp: env.isNodeCatchingUp() && chain.GetActiveVersion(env.view.Config) >= version.V5,
 	}
 }
 

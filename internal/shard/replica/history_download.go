@@ -47,6 +47,8 @@ func (h *historyCopier) maybeStartDownload() {
 		return
 	}
 	switch candidates := h.listSources(); {
+	case len(candidates) > 0 && env.isNodeCatchingUp():
+		attempt.sourceTick = env.ticks
 	case len(candidates) > 0:
 		attempt.sourceTick = env.ticks
 		source, isStarted := h.tryStartDownload(candidates, false)

@@ -56,6 +56,8 @@ const (
 	haltTicks = 1800
 	// maxEligibleLag is the number of ordered blocks that a candidate may still have to fetch.
 	maxEligibleLag = 4
+	// maxWarmLag is the number of blocks that a standby may still have to replay when a handover to it begins.
+	maxWarmLag = 2
 	// maxQueuedEntries limits the ordered entries that wait for their bodies.
 	maxQueuedEntries = 1024
 	// maxBodiesPerRequest bounds one BodyRequest: about 10 MB of full blocks.

@@ -65,6 +65,8 @@ type Options struct {
 	Location    store.Location
 	// TreeBuildCount counts the Merkle trees that the node's replicas are building.
 	TreeBuildCount *atomic.Int32
+	// CatchUpCount counts the node's replicas that are opening their stores or replaying blocks.
+	CatchUpCount *atomic.Int32
 	// TakeEpoch returns true only the first time that this process calls it with an epoch of the shard,
 	// even if the replica was removed and created again in between.
 	TakeEpoch func(block.Epoch) bool
@@ -90,6 +92,7 @@ type Replica struct {
 	standby    *standby
 	leadership *leadership
 	candidate  *candidate
+	catchUp    *catchUp
 	gauges     []prometheus.Gauge
 }
 
@@ -112,6 +115,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.leadership = &leadership{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
 	r.reader = &reader{env: r.env, storage: r.storage, leadership: r.leadership, requests: make(map[requestKey]*readRequest)}
 	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.leadership.releaseBlock, onCommitted: r.leadership.followBlock, onCaughtUp: r.handleCaughtUp}
+	r.catchUp = &catchUp{env: r.env, storage: r.storage}
 	r.candidate = &candidate{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, standby: r.standby, leadership: r.leadership}
 	r.standby.onIdle, r.storage.onSave = r.handleStandbyIdle, r.committer.advance
 	r.leadership.onChange = r.candidate.scheduleStep
@@ -125,6 +129,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 func (r *Replica) Remove(done func()) {
 	env := r.env
 	env.isClosed = true
+	r.catchUp.setActive(false)
 	r.leadership.resign()
 	env.Monitor.Withdraw(env.Shard)
 	env.Metrics.removeShard(env.Shard)
@@ -245,6 +250,7 @@ func (r *Replica) handleStoreOpen() {
 }
 
 func (r *Replica) handleStoreClose() {
+	r.catchUp.setActive(!r.env.isClosed) // A copied state is installed now, and no history may start before the next tick.
 	r.leadership.resign()
 	r.standby.discard()
 	r.peerServer.uploads.ReleaseAll()
@@ -282,6 +288,7 @@ func (r *Replica) tick() bool {
 	}
 	r.env.tick()
 	r.storage.tick()
+	r.catchUp.tick()
 	r.candidate.tick()
 	r.committer.advance()
 	r.tickRepairs()

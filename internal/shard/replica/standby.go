@@ -31,7 +31,7 @@ type replay struct {
 	queue      []queuedBlock
 	lastNumber block.Number
 	isRunning  bool
-	// isWarm is set once the first job has built the tree.
+	// isWarm is set once the tree is built, and the blocks that were committed meanwhile are replayed.
 	isWarm bool
 
 	// The remaining fields belong to the job while one runs. builder has executed the blocks up to builtNumber.
@@ -139,7 +139,7 @@ func (s *standby) runJob(work func()) {
 	current := s.current
 	current.isRunning = true
 	s.env.Loop.Go(work, func() {
-		current.isRunning, current.isWarm = false, true
+		current.isRunning, current.isWarm = false, current.isWarm || len(current.queue) <= maxWarmLag
 		switch {
 		case s.current != current || s.env.isClosed:
 		case current.err != nil && !current.failed.isAdopted:
