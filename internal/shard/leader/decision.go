@@ -206,6 +206,9 @@ func (e *executor) answerDuplicate(current *call, index int, recorded *block.Ope
 		return e.refuseOperation(current, index, denial)
 	}
 	if isResend(&current.Operations[index], recorded) {
+		if outcome.Epoch < e.env.Epoch {
+			e.sealer.recordInheritedDuplicate()
+		}
 		return outcome
 	}
 	e.env.ready.RefusalCounts[CauseConflict]++

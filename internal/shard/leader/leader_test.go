@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -131,6 +132,28 @@ func TestResendDoesNotWaitOutASecondInterval(t *testing.T) {
 		f.advance(2 * resendGatherTime)
 		if len(f.sealed) != expectedCount {
 			t.Errorf("%d blocks were sealed after a forward of age %v, expected %d", len(f.sealed), age, expectedCount)
+		}
+	}
+}
+
+func TestBlockEndsWithTheFirstBurstOfResendsAfterAFailover(t *testing.T) {
+	previous := newFixture(t)
+	adopted := previous.newTransfers(1, 2, 3)
+	previous.submit("", adopted...)
+	previous.advance(BlockInterval)
+	f := newFixture(t, previous.sealed...)
+	f.lastID = previous.lastID
+	f.submit("", f.newTransfers(1, 2, 3)...)
+	f.advance(f.sealer.turnTime.Sub(f.env.Now))
+	const resendCount = 4
+	for burstIndex := range 2 {
+		for range resendCount {
+			f.submit("", slices.Concat(f.newTransfers(1, 2, 3), adopted)...)
+			f.advance(resendQuietTime / 2)
+		}
+		f.advance(resendQuietTime)
+		if len(f.sealed) != 2 || f.sealed[1].Header.Weight != resendCount {
+			t.Fatalf("%d blocks were sealed after burst %d, expected that of the turn and one with the whole first burst", len(f.sealed), burstIndex)
 		}
 	}
 }

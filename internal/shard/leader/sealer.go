@@ -17,6 +17,8 @@ const (
 	resendPeriod = time.Second
 	// resendGatherTime lets the resends of all routers join one block.
 	resendGatherTime = 10 * time.Millisecond
+	// resendQuietTime without a duplicate ends the resends of the previous leader's own callers.
+	resendQuietTime = 20 * time.Millisecond
 )
 
 // sealer owns the open block: it decides when a block opens and ends, and fills it with credits and expiries.
@@ -44,6 +46,8 @@ type sealer struct {
 	turnTime, lastTurnTime time.Time
 	// overdueTime, if not zero, is a time before the turn at which the open block ends.
 	overdueTime time.Time
+	// duplicateTime is that of the newest resend of an earlier epoch's operation. A timer checks it at duplicateCheckTime.
+	duplicateTime, duplicateCheckTime time.Time
 	// isBusy is set while the newest sealed block filled at least half of a proof.
 	isBusy bool
 	// runRemainder is the cache of getRunRemainder. It serves the open block for as long as Now is runRemainderTime.
@@ -188,6 +192,24 @@ func (s *sealer) recordOperation(position int, forward *Forward) receipt.Receipt
 	return s.backlog.recordOperation(position)
 }
 
+// recordInheritedDuplicate follows the resend of an operation that an earlier leader has sealed. Callers that were connected to that
+// leader resend those of its lost block at the same time, and no forward has their age. So the open block ends with the first such burst.
+func (s *sealer) recordInheritedDuplicate() {
+	s.duplicateTime = s.env.Now
+	if s.duplicateCheckTime.IsZero() && s.env.Now.Sub(s.startTime) < resendPeriod {
+		s.checkDuplicates()
+	}
+}
+
+func (s *sealer) checkDuplicates() {
+	switch quietTime := s.duplicateTime.Add(resendQuietTime + s.getResendDelay()); {
+	case quietTime.After(s.env.Now):
+		s.duplicateCheckTime, s.env.ready.Timers = quietTime, append(s.env.ready.Timers, quietTime)
+	case s.builder.IsOpen() && !s.openTime.After(s.duplicateTime):
+		s.sealBy(s.env.Now)
+	}
+}
+
 // getResendDelay returns the time until the resends of the farthest region are due: its routers learn of the epoch half a
 // round trip later. A block for each region would need a second proof while all of a lost zone's shards compete for workers.
 func (s *sealer) getResendDelay() (delay time.Duration) {
@@ -244,6 +266,9 @@ func (s *sealer) setTurnTime(at time.Time) {
 }
 
 func (s *sealer) handleTimer(at time.Time) {
+	if at.Equal(s.duplicateCheckTime) {
+		s.checkDuplicates()
+	}
 	switch {
 	case at.Equal(s.turnTime):
 		s.turnTime, s.lastTurnTime = time.Time{}, at
