@@ -75,6 +75,7 @@ func BenchmarkRegions(b *testing.B) {
 		findProcess func(*api.GetStatusResponse) string
 	}{
 		{"node paused", func(status *api.GetStatusResponse) string { return status.Shards[0].Leader }},
+		{"only orderer of c paused", func(*api.GetStatusResponse) string { return "orderer-3" }},
 		{"ordering leader paused", (*api.GetStatusResponse).GetOrderingLeader},
 	} {
 		b.Run(fault.name, func(b *testing.B) {

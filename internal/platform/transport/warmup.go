@@ -10,7 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// A failover moves the log, the runs and the bodies to bulk connections that have carried nothing. Between regions, TCP's
+// A failover moves the log, its streams, the runs and the bodies to bulk connections that have carried nothing. Between regions, TCP's
 // slow start would then take over half a second. So an idle connection sends padding until its congestion window has grown.
 // See journal/regions.md.
 
@@ -18,7 +18,7 @@ const (
 	// minWarmUpRoundTrip excludes the connections within a region.
 	minWarmUpRoundTrip = 10 * time.Millisecond
 	// ordererWindowBytes holds a round trip of the log at a million payments a second, and as much of a backlog.
-	// nodeWindowBytes holds two full bodies.
+	// nodeWindowBytes holds two full bodies, or 300 ms of a stream.
 	ordererWindowBytes, nodeWindowBytes = 4 << 20, 1 << 20
 	// A connection sends at most paddingWindowCount times its target in each paddingPeriod. One warm-up takes about twice the
 	// target, and losses may keep the window below it for good.
@@ -49,7 +49,7 @@ func newWarmUp(sender, recipient wire.Role, now time.Time) warmUp {
 	switch {
 	case sender == wire.RoleOrderer && recipient == wire.RoleOrderer:
 		targetBytes = ordererWindowBytes
-	case sender != wire.RoleNode || recipient == wire.RoleProver: // Streams and jobs stay within a region.
+	case sender == wire.RoleProver || recipient == wire.RoleProver: // Jobs stay within a region.
 		return warmUp{}
 	}
 	budgetBytes := paddingWindowCount * targetBytes

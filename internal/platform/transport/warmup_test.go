@@ -20,6 +20,7 @@ func TestWarmUpPadsOnlyIdleDistantConnectionsWithinItsBudget(t *testing.T) {
 	}{
 		{"orderers", wire.RoleOrderer, wire.RoleOrderer, socketState{distant, initialWindow, true}, 2, ordererWindowBytes - initialWindow},
 		{"a node to an orderer", wire.RoleNode, wire.RoleOrderer, socketState{distant, initialWindow, true}, 2, nodeWindowBytes - initialWindow},
+		{"an orderer to a node", wire.RoleOrderer, wire.RoleNode, socketState{distant, initialWindow, true}, 2, nodeWindowBytes - initialWindow},
 		{"a lossy link", wire.RoleNode, wire.RoleNode, socketState{distant, initialWindow, true}, 1, paddingWindowCount * nodeWindowBytes},
 		{"a busy link", wire.RoleNode, wire.RoleNode, socketState{distant, initialWindow, false}, 2, 0},
 		{"one region", wire.RoleNode, wire.RoleNode, socketState{2 * time.Millisecond, initialWindow, true}, 2, 0},
