@@ -29,6 +29,8 @@ const (
 	maxPause   = 250 * time.Millisecond
 	// MaxChunkScale is the highest result of ComputeChunkScale.
 	MaxChunkScale = 8
+	// The fastest of scaleSampleCount chunks decides each correction of the scale.
+	scaleSampleCount = 8
 )
 
 // Window limits the chunks that a process's downloads have in progress: from each source, which protects that source's
@@ -54,6 +56,9 @@ type sourceState struct {
 	roundTrip time.Duration
 	// lastTime is the time of the last full chunk, and jitter the mean difference between two consecutive ones.
 	lastTime, jitter time.Duration
+	// extraScale corrects computeScale. recentMinTime is the least time of the recentCount chunks since its last adjustment.
+	extraScale, recentCount int
+	recentMinTime           time.Duration
 }
 
 // getAllowedDelay returns the time by which a chunk may exceed minTime.
@@ -66,7 +71,40 @@ func (s *sourceState) recordChunk(elapsed time.Duration) (isLate bool) {
 		s.jitter += (difference - s.jitter) / jitterSampleCount
 	}
 	s.lastTime, s.minTime = elapsed, min(elapsed, cmp.Or(s.minTime, elapsed))
+	s.recentCount, s.recentMinTime = s.recentCount+1, min(elapsed, cmp.Or(s.recentMinTime, elapsed))
+	if s.recentCount == scaleSampleCount {
+		s.adjustScale(s.recentMinTime - s.minTime)
+		s.recentCount, s.recentMinTime = 0, 0
+	}
 	return elapsed-s.minTime > s.getAllowedDelay()+min(jitterFactor*s.jitter, maxJitterDelay)
+}
+
+// getScaleDelay returns the time that a larger chunk may add. The rest of the allowed delay is left for jitter.
+func (s *sourceState) getScaleDelay() time.Duration { return s.getAllowedDelay() * 3 / 4 }
+
+// getTransmissionTime returns an upper bound for a chunk of the usual size, which includes the fixed costs of a request.
+func (s *sourceState) getTransmissionTime() time.Duration {
+	return max(s.minTime-s.roundTrip, time.Millisecond)
+}
+
+func (s *sourceState) computeScale() int {
+	if s.roundTrip == 0 || s.minTime == 0 || s.isCongested {
+		return 1
+	}
+	return min(1+int(s.getScaleDelay()/s.getTransmissionTime())+s.extraScale, MaxChunkScale)
+}
+
+// adjustScale takes the delay that the present scale has added. On busy machines that is far less than getTransmissionTime predicts.
+func (s *sourceState) adjustScale(delay time.Duration) {
+	switch scale := s.computeScale(); {
+	case s.isCongested || s.roundTrip == 0:
+		s.extraScale = 0
+	case delay > s.getScaleDelay():
+		s.extraScale = max(s.extraScale-1, 0)
+	case scale == 1 && delay <= s.getScaleDelay()/2 && s.getTransmissionTime() <= s.getAllowedDelay(),
+		scale > 1 && scale < MaxChunkScale && delay+delay/time.Duration(scale-1) <= s.getScaleDelay():
+		s.extraScale++
+	}
 }
 
 type chunk struct {
@@ -171,13 +209,7 @@ func (w *Window) SetRoundTrip(source string, roundTrip time.Duration) {
 func (w *Window) ComputeChunkScale(source string) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	state := w.getSource(source)
-	if state.roundTrip == 0 || state.minTime == 0 || state.isCongested {
-		return 1
-	}
-	// A quarter of the allowed delay is left for jitter.
-	transmissionTime := max(state.minTime-state.roundTrip, time.Millisecond)
-	return min(1+int(state.getAllowedDelay()*3/4/transmissionTime), MaxChunkScale)
+	return w.getSource(source).computeScale()
 }
 
 // Start runs request on loop once the window has room for a chunk from source. The chunk counts until finish is called

@@ -295,8 +295,8 @@ func TestDownloadsComeFromTheNearestSourceWithRoom(t *testing.T) {
 
 // stateCopyModel is an emptied node of the national target. Its 8 states of 250 MB come from other regions through one link.
 type stateCopyModel struct {
-	// linkTime is a usual chunk's time on the node's link, and maxJitter the most that busy machines add to a request.
-	linkTime, maxJitter time.Duration
+	// linkTime is a usual chunk's time on the node's link. Busy machines add fixedTime and up to maxJitter to each request.
+	linkTime, fixedTime, maxJitter time.Duration
 }
 
 // run returns the time of all copies, and the longest queue before the link.
@@ -316,7 +316,7 @@ func (m stateCopyModel) run() (duration, maxQueueTime time.Duration) {
 		}
 		window.Start(loop, Foreground, source, time.Second, func(finish func(bool)) {
 			scale := window.ComputeChunkScale(source)
-			loop.AfterFunc(roundTrips[source]+scheduler.DrawDuration(0, m.maxJitter), func() {
+			loop.AfterFunc(roundTrips[source]+m.fixedTime+scheduler.DrawDuration(0, m.maxJitter), func() {
 				queueTime := max(0, idleTime-scheduler.Now())
 				idleTime, maxQueueTime = scheduler.Now()+queueTime+time.Duration(scale)*m.linkTime, max(maxQueueTime, queueTime)
 				loop.AfterFunc(idleTime-scheduler.Now()+time.Duration(scale)*diskTime, func() {
@@ -343,14 +343,17 @@ func (m stateCopyModel) run() (duration, maxQueueTime time.Duration) {
 	return duration, maxQueueTime
 }
 
-// TestJitterDoesNotSlowTheCopyOfStates leaves 20 of the 60 s of a repair to the start of the node and to the replay.
-func TestJitterDoesNotSlowTheCopyOfStates(t *testing.T) {
+// TestBusyMachinesDoNotSlowTheCopyOfStates leaves 20 of the 60 s of a repair to the start of the node and to the replay.
+func TestBusyMachinesDoNotSlowTheCopyOfStates(t *testing.T) {
 	const linkTime, maxDuration = 4 * time.Millisecond, 40 * time.Second
-	for _, maxJitter := range []time.Duration{0, 20 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond} {
-		duration, maxQueueTime := stateCopyModel{linkTime, maxJitter}.run()
-		t.Logf("with a jitter of %v: %v, and a queue of up to %v", maxJitter, duration, maxQueueTime)
+	for _, model := range []stateCopyModel{
+		{linkTime, 0, 0}, {linkTime, 0, 40 * time.Millisecond}, {linkTime, 0, 80 * time.Millisecond},
+		{linkTime, 20 * time.Millisecond, 0}, {linkTime, 20 * time.Millisecond, 40 * time.Millisecond},
+	} {
+		duration, maxQueueTime := model.run()
+		t.Logf("a fixed time of %v and a jitter of %v: %v, and a queue of up to %v", model.fixedTime, model.maxJitter, duration, maxQueueTime)
 		if duration > maxDuration {
-			t.Errorf("with a jitter of %v the copies took %v, expected at most %v", maxJitter, duration, maxDuration)
+			t.Errorf("the copies took %v, expected at most %v", duration, maxDuration)
 		}
 	}
 }
@@ -358,7 +361,7 @@ func TestJitterDoesNotSlowTheCopyOfStates(t *testing.T) {
 func TestJitterAllowsOnlyAShortQueueBeforeASlowLink(t *testing.T) {
 	const linkTime, queueTimeLimit = 40 * time.Millisecond, 200 * time.Millisecond
 	for _, maxJitter := range []time.Duration{0, 80 * time.Millisecond} {
-		duration, maxQueueTime := stateCopyModel{linkTime, maxJitter}.run()
+		duration, maxQueueTime := stateCopyModel{linkTime, 0, maxJitter}.run()
 		t.Logf("with a jitter of %v: %v, and a queue of up to %v", maxJitter, duration, maxQueueTime)
 		if maxQueueTime > queueTimeLimit {
 			t.Errorf("with a jitter of %v the queue reached %v, expected at most %v", maxJitter, maxQueueTime, queueTimeLimit)
