@@ -70,6 +70,7 @@ func BenchmarkRegions(b *testing.B) {
 		c := startRegionalCluster(b)
 		c.measureFault(c.regions, func() func() { return func() {} })
 	})
+	b.Run("step in load", func(b *testing.B) { startRegionalCluster(b).measureSteps() })
 	for _, fault := range []struct {
 		name        string
 		findProcess func(*api.GetStatusResponse) string
@@ -241,17 +242,30 @@ func (c *regionalCluster) waitForStableLeaders() {
 	}
 }
 
-// measureFault divides the load among callerRegions. startFault returns the function that ends the fault.
-func (c *regionalCluster) measureFault(callerRegions []*region, startFault func() func()) {
-	before, startTime := c.getStatus(), time.Now().Add(generatorStartDelay).Truncate(time.Second).Add(time.Second)
-	reports := make([]loadgen.Report, len(callerRegions))
+// regionalLoad is one generator in each of regions, which together offer rate.
+type regionalLoad struct {
+	regions []*region
+	rate    int
+	// The generators have the accounts of one of loadCount loads.
+	loadIndex, loadCount int
+	startTime            time.Time
+	warmup, duration     time.Duration
+}
+
+func computeStartTime() time.Time {
+	return time.Now().Add(generatorStartDelay).Truncate(time.Second).Add(time.Second)
+}
+
+// startLoad returns a function that waits for the end of load, and reports its latencies under name.
+func (c *regionalCluster) startLoad(name string, load regionalLoad) (finish func()) {
+	reports := make([]loadgen.Report, len(load.regions))
 	var generators errgroup.Group
-	for index, location := range callerRegions {
-		rate := *regionRate / len(callerRegions)
+	for index, location := range load.regions {
+		rate := load.rate / len(load.regions)
 		arguments := strings.Fields(fmt.Sprintf(
 			"bench --json --retry-refusals --cross-shard 0.96 --skew 0.99 --skew-per-shard --batch-size 50 --batch-interval 5ms --rate %d --read-rate %d "+
 				"--partition %d --partition-count %d --start-at %s --warmup %s --duration %s %s",
-			rate, 2*rate, index, len(callerRegions), startTime.Format(time.RFC3339), warmupPhase, normalPhase+*faultPhase+*returnPhase, *generatorFlags))
+			rate, 2*rate, load.loadIndex*len(load.regions)+index, load.loadCount*len(load.regions), load.startTime.Format(time.RFC3339), load.warmup, load.duration, *generatorFlags))
 		generators.Go(func() error {
 			output, err := c.runClient(location, arguments...)
 			if err != nil {
@@ -260,16 +274,45 @@ func (c *regionalCluster) measureFault(callerRegions []*region, startFault func(
 			return json.Unmarshal(output, &reports[index])
 		})
 	}
+	return func() {
+		harness.RequireNoError(c.b, generators.Wait())
+		c.b.Logf("the load began at %s", load.startTime.Format(time.TimeOnly))
+		for index, report := range reports {
+			c.reportLatencies(name+load.regions[index].name, &report)
+		}
+	}
+}
+
+// measureSteps raises the load tenfold twice, each time with new generators. Only the first step finds the servers cold.
+func (c *regionalCluster) measureSteps() {
+	const stepCount, stepPhase = 2, 8 * time.Second
+	base := regionalLoad{regions: c.regions, rate: *regionRate / 10, loadCount: stepCount + 1, startTime: computeStartTime(), duration: stepCount * (normalPhase + stepPhase)}
+	finishes := []func(){c.startLoad("base-", base)}
+	for index := range stepCount {
+		step := base
+		step.rate, step.loadIndex, step.duration = *regionRate-base.rate, index+1, stepPhase
+		step.startTime = base.startTime.Add(normalPhase + time.Duration(index)*(normalPhase+stepPhase))
+		time.Sleep(time.Until(step.startTime.Add(-generatorStartDelay)))
+		finishes = append(finishes, c.startLoad(fmt.Sprint("step-", index+1, "-"), step))
+	}
+	for _, finish := range finishes {
+		finish()
+	}
+	c.b.ReportMetric(0, "ns/op")
+}
+
+// measureFault divides the load among callerRegions. startFault returns the function that ends the fault.
+func (c *regionalCluster) measureFault(callerRegions []*region, startFault func() func()) {
+	before, startTime := c.getStatus(), computeStartTime()
+	finishLoad := c.startLoad("", regionalLoad{
+		regions: callerRegions, rate: *regionRate, loadCount: 1, startTime: startTime, warmup: warmupPhase, duration: normalPhase + *faultPhase + *returnPhase,
+	})
 	time.Sleep(time.Until(startTime.Add(warmupPhase + normalPhase)))
 	endFault := startFault()
 	time.Sleep(*faultPhase)
 	endFault()
-	harness.RequireNoError(c.b, generators.Wait())
+	finishLoad()
 
-	c.b.Logf("the load began at %s", startTime.Format(time.TimeOnly))
-	for index, report := range reports {
-		c.reportLatencies(callerRegions[index].name, &report)
-	}
 	after := c.getStatus()
 	epochsBefore, termsBefore := countLeaderChanges(before)
 	epochsAfter, termsAfter := countLeaderChanges(after)
@@ -282,9 +325,9 @@ func (c *regionalCluster) reportLatencies(regionName string, report *loadgen.Rep
 	for _, interval := range report.Timeline {
 		latencies = append(latencies, int(interval.FinalP99))
 	}
-	c.b.Logf("callers in %s: final p50 %.0f and p99 %.0f ms; balance %.0f and %.0f; receipt %.0f and %.0f; %d refused, %d dropped, %d unknown, %d failed reads; final p99 of each second %v",
+	c.b.Logf("callers in %s: final p50 %.0f and p99 %.0f ms; balance %.0f and %.0f; receipt %.0f and %.0f; %d refused, %d dropped, %d unknown, %d failed reads, %d refused reads; schedule lag p99 %.0f ms; final p99 of each second %v",
 		regionName, report.FinalP50, report.FinalP99, report.BalanceReadP50, report.BalanceReadP99, report.ReceiptReadP50, report.ReceiptReadP99,
-		report.Refused, report.Dropped, report.Unknown, report.FailedReadCount, latencies)
+		report.Refused, report.Dropped, report.Unknown, report.FailedReadCount, report.RefusedReadCount, report.ScheduleLagP99, latencies)
 	c.b.ReportMetric(report.WorstWindowP99, regionName+"-worst-second-ms")
 	c.b.ReportMetric(max(report.BalanceReadP99, report.ReceiptReadP99), regionName+"-read-p99-ms")
 }
