@@ -12,6 +12,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Detecting dead and slow nodes](failure-detection.md)
 - [A warm successor](warm-successor.md)
 - [Three regions, with callers in each](regions.md)
+- [A region's return, and a killed node](returning-nodes.md)
 - [Losing the leader region](losing-the-leader-region.md)
 - [A lazy state tree against a warm successor](lazy-state-tree.md)
 - [A node learns an outcome from the chain, not from the leader](receipts-from-the-chain.md)

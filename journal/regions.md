@@ -120,7 +120,7 @@ This is one run of the whole target on separate machines, with real proofs of 38
 | The shards return, 10 to 22 s after it | 2.0 and 3.3 s | The bad seconds begin with those in which nodes in a took shards |
 
 **So the return does disturb.** The likely cause is that a shard returns once its own replica is current, while the same node still catches up on the others. That is an inference from the timing. The rig's backlog is too small to show it.
-The next step would be to let a node avoid leading until all of its replicas are current.
+A [later rig](returning-nodes.md) found another cause.
 
 ## Not built
 

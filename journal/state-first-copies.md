@@ -92,7 +92,23 @@ So a chunk grows to what the link carries within the window's allowed delay. A s
 | Three histories began at 65 to 68 s, beside five states | A history needed only room in the window. It now waits while the node copies any state, which cannot account for the miss |
 
 The second and third rows probably have one cause, which we did not measure: the window takes a chunk that is 25 ms late for a queue of its own making, and a busy node and its links are that late by themselves.
-Our link had no jitter, so it hid this. The next step is a floor for the rate of a state's copy, at 5 MB/s for each replica, or a baseline that follows the delay of other traffic. Either trades against p99, so it needs that cluster.
+Our link had no jitter, so it hid this.
+
+A model in the window's tests then gave three causes. It copies 8 states of 250 MB over 60 and 70 ms and one link of 130 MB/s, after 5 s for each source's snapshot. Busy machines add a fixed time and a uniform jitter
+to each request. Its last column resembles that run, but those times are a guess. Each row adds to the one before.
+
+| Seconds for all states, with a fixed time and a jitter of | 0, 0 | 0, 40 ms | 0, 80 ms | 20 ms, 0 | 20, 40 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 33 | 84 | 218 | 67 | 78 |
+| Eight copies start at once. Before, each wave waited for its snapshots with an idle window | 28 | 50 | 196 | 52 | 68 |
+| Between regions a chunk may be late by three times the mean difference between consecutive ones, up to 60 ms | 27 | 31 | 37 | 52 | 62 |
+| The chunks grow while the fastest of eight is on time. Before, a request's fixed time counted as time on the link | **23** | **26** | **34** | **26** | **32** |
+
+The longest queue before that link rose from 23 to 75 ms, and before one of 13 MB/s from 86 to 160 ms. A floor for the rate would have had no such bound. Two first forms failed: the jitter included the difference between
+large and small chunks on a link that had become slow, and a trial of larger chunks on a slow link queued 290 ms.
+
+We first built only the second and third rows, and real processes showed no gain: 65 against 70 MB/s. A log of each chunk had no late one, but chunks of 1 MB, which led to the fixed time.
+A copy now also comes from the nearest source that has room, and no history starts while the node opens or replays a store. Neither was measured.
 
 **Restart.** In the first run a killed node served after 3.3 s with 5.6 million payments and credits to replay on each shard, and after 4.6 s with 12.5 million. Both include about 1.2 s for the genesis, and the node shared the four cores with the whole cluster.
 A store opened in 5.2 to 5.9 s at the longest interval between snapshots, 70 million index entries, in an uncommitted benchmark. So nothing was changed for the goal of 10 s. More frequent snapshots would have cost every payment.

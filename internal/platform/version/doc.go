@@ -22,5 +22,5 @@
 //   - Each data directory has a copy of the genesis, and the feed cursor of a restored cluster names its generation.
 //   - Several calls share a forward and its reply. Replicas answer queries for totals, and report a final hold whose ending
 //     they cannot know.
-//   - The ordering leader moves to the most central region.
+//   - The ordering leader moves to the most central region, and a replica's status says whether its node is catching up.
 package version
