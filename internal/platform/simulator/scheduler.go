@@ -4,7 +4,6 @@
 package simulator
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 )
@@ -46,7 +45,7 @@ func (s *Scheduler) RunUntil(timeout time.Duration, condition func() bool) bool 
 			s.now = deadline
 			return false
 		}
-		next := heap.Pop(&s.events).(*event)
+		next := s.events.pop()
 		s.now = next.time
 		if next.process == nil {
 			next.task()
@@ -69,7 +68,7 @@ func (s *Scheduler) DrawBool(probability float64) bool {
 
 func (s *Scheduler) schedule(delay time.Duration, process *Process, task func()) {
 	s.eventCount++
-	heap.Push(&s.events, &event{time: s.now + max(delay, 0), sequence: s.eventCount, process: process, task: task})
+	s.events.push(event{time: s.now + max(delay, 0), sequence: s.eventCount, process: process, task: task})
 }
 
 type event struct {
@@ -79,19 +78,35 @@ type event struct {
 	task     func()
 }
 
-type eventQueue []*event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(x any)   { *q = append(*q, x.(*event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
+func (e *event) isBefore(other *event) bool {
+	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
 }
 
-func (q *eventQueue) Pop() any {
-	last := len(*q) - 1
-	removed := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return removed
+// eventQueue is a binary min-heap. Unlike container/heap, it needs no allocation and no indirect call for an event.
+type eventQueue []event
+
+func (q *eventQueue) push(added event) {
+	events := append(*q, added)
+	index := len(events) - 1
+	for ; index > 0 && added.isBefore(&events[(index-1)/2]); index = (index - 1) / 2 {
+		events[index] = events[(index-1)/2]
+	}
+	events[index], *q = added, events
+}
+
+func (q *eventQueue) pop() event {
+	events, count := *q, len(*q)-1
+	first, last, index := events[0], events[count], 0
+	for child := 1; child < count; index, child = child, 2*child+1 {
+		if child+1 < count && events[child+1].isBefore(&events[child]) {
+			child++
+		}
+		if last.isBefore(&events[child]) {
+			break
+		}
+		events[index] = events[child]
+	}
+	events[index] = last
+	events[count], *q = event{}, events[:count]
+	return first
 }
