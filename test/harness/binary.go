@@ -126,7 +126,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	defer unlock()
 	path := filepath.Join(temporaryDirectory, "pollard")
-	if output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", HasRaceDetector()), overlay, "-o", cachedPath, "./cmd/pollard").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", omitDebugInfoFlag, fmt.Sprint("-race=", HasRaceDetector()), overlay, "-o", cachedPath, "./cmd/pollard").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, runTool(root, "cp", cachedPath, path)

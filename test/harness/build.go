@@ -17,6 +17,8 @@ const (
 	calibrationFile = "ledger/proof/calibrate.go"
 	// These are the speeds that proof.Calibrate finds on a fast idle core.
 	iterationsPerMillisecond, raceIterationsPerMillisecond = 1250, 950
+	// omitDebugInfoFlag shortens each link. Stack traces and profiles do not need DWARF.
+	omitDebugInfoFlag = "-ldflags=-w"
 )
 
 // releaseCalibrationFiles has the commits whose file is not calibrationFile.
@@ -73,7 +75,7 @@ func buildPackage(t testing.TB, packagePath string, edits []Edit) string {
 	overlay, err := writeOverlay(root, directory, edits)
 	RequireNoError(t, err)
 	binary := filepath.Join(directory, filepath.Base(packagePath))
-	RequireNoError(t, runTool(root, "go", "build", "-buildvcs=false", overlay, "-o", binary, packagePath))
+	RequireNoError(t, runTool(root, "go", "build", "-buildvcs=false", omitDebugInfoFlag, overlay, "-o", binary, packagePath))
 	return binary
 }
 
@@ -143,7 +145,7 @@ func BuildRelease(t testing.TB, commit string) Release {
 		extractErr := cmp.Or(runTool(root, "git", "archive", "--prefix", commit+"/", "--output", archive, commit), runTool(temporaryDirectory, "tar", "-xf", archive))
 		overlay, err := writeOverlay(directory, directory, []Edit{newReleaseProofEdit(commit)})
 		// With -trimpath, the build cache does not depend on the temporary directory.
-		return cmp.Or(extractErr, err, runTool(directory, "go", "build", "-buildvcs=false", "-trimpath", overlay, "-o", release.Binary, "./cmd/pollard"))
+		return cmp.Or(extractErr, err, runTool(directory, "go", "build", "-buildvcs=false", omitDebugInfoFlag, "-trimpath", overlay, "-o", release.Binary, "./cmd/pollard"))
 	}))
 	RequireNoError(t, build.(func() error)())
 	return release
