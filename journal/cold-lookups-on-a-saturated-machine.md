@@ -24,9 +24,10 @@ their number grows only while calls block or cores are idle.
 | With the first fix | Failed in the closing lookups, with 47 shard epochs. This run showed the 4,378 goroutines |
 | With both | Ended by the limit of `go test` after 10 minutes, without a verdict. Its orderers had been too slow to elect a leader before the lookups began |
 
-**Cost and limits.** If a message of a lookup with over 50 keys per shard is lost, its repetition comes up to 1.5 s later. A lookup still has 5 s, which a starved node can exceed, so the scenario keeps its
-mark as an intermittent failure.
+**Cost and limits.** If a message of a lookup with over 50 keys per shard is lost, its repetition comes up to 1.5 s later. A lookup still has 5 s, which a starved node can exceed. A fix would
+extend the timeout while keys are answered, and so hold a call's memory for longer on a node that is already short of CPU. It was not built.
 
-A replica has since sent the answers of each slice of 256 keys at once, so a lookup that times out keeps those. That was not measured on a saturated machine.
+A replica has since sent the answers of each slice of 256 keys at once, so a lookup that times out keeps those. With that, the failed run passed once: `InterruptLocation` with `-race` on 2 cores of a
+machine with a load of about 40, in 194 s and with 10 epoch changes.
 
-**Tests.** `TestSlowLookupRepeatsNoWork`, `TestCallsThatDoNotBlockStartFewGoroutines`.
+**Tests.** `TestSlowLookupRepeatsNoWork`, `TestCallsThatDoNotBlockStartFewGoroutines`, and the expected failure `TestKnownBugSlowLookupThatProgressesSettlesEveryKey`.

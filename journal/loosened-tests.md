@@ -48,3 +48,16 @@ Only its duration showed it. Markers now have payers of their own, and the three
 
 Those payers broke `historycheck` on 13 shards or more: it funded its accounts with one split, which then had over 64 credits. No test ran it on that many shards.
 It now sends several splits, and `TestHistoryWorkloadPassesOnSixteenShards` runs it with its largest set of accounts.
+
+## No test passes both with and without its bug
+
+`ExpectIntermittentFailure` accepted either result. It is removed, and each of its three known issues has an expected failure on simulated time. The runs are on 2 cores of a busy machine.
+
+| Check | Now | Runs |
+| --- | --- | --- |
+| One call settles a page of cold lookups | Always required, within the scenario's wait, as in 73e1cfb. `-idle-machine` requires three more without a retry | All 5 scenarios passed, and `InterruptLocation` with `-race` |
+| At most 3 leader changes | Also with the race detector | `FlappingLinks` with `-race` had 3, once. CI runs it without |
+| No drop in a planned change | Unchanged on real clusters. The simulation requires no drop without a stall or with one of 50 ms, and expects one at 200 ms | |
+| A node's slow links raise the worst latency by at most 0.6 s | The same bound, for 12 seeds instead of 1 | The two seeds that failed pass now, and so do 100 of 100 with slow links to provers. We did not look for the change that did it |
+| The live page's rates and totals | `TestDashboardComputesRatesAndTotalsFromTheActivity` requires exact figures for a fixed status. The node's counts have exact unit tests, so the skip on a slow machine loses only their combination | |
+| A series of single deliveries may be repeated | Kept. A second delivery fails at once. Only a call that reached no node repeats the series, and after a stall of the fake nodes that is the right behavior | |

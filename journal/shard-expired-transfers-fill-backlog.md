@@ -15,3 +15,7 @@ still double the number of blocks.
 **Cost.** The pending rejection comes up to 250 ms later.
 
 **Test.** `TestJustExpiredTransfersSealNoBlockEarly`.
+
+**On a saturated machine** the same load once had 110 of the 300 payments refused. We repeated it on 2 cores, and all 300 were accepted in 4 of 4 runs. Two ran beside 4 busy loops, but there
+most of the late transfers were accepted, presumably since ledger time was over 3 ms behind the caller's clock. The other two ran beside a build and a cluster with the race detector, with an `expiresAt` 50 ms
+in the past: about 1,490 transfers were rejected as expired, in about 60 blocks. The one failure is unexplained. Starved provers alone would also fill the backlog.

@@ -6,3 +6,6 @@
 
 **What a fix would cost.** A longer timeout lengthens every failover and only moves the limit. Copying each operation to a majority before its acceptance adds a round trip and an fsync to every `WaitAccepted`.
 A leader that is stopping already hands over without a drop; the one that stalls may be any other.
+
+**Tests.** `TestKnownBugShortStallDuringADrainDropsNothing` and `TestKnownBugShortStallCausesNoElection` pause a leader in the simulation. They require that 50 ms cost nothing, and expect the failure at 200 ms.
+Real clusters log such drops without failing, since no test can keep its machine from stalling.

@@ -349,18 +349,38 @@ func TestDashboardChartsPaymentsAndRejectionsFromTheNode(t *testing.T) {
 	}
 }
 
-func TestDashboardDoesNotCallABacklogHealthy(t *testing.T) {
-	t.Parallel()
+// openPageWithStatus signs in to a page whose every GetStatus has the given JSON elements in activity and shards.
+func openPageWithStatus(t *testing.T, activity, shards string) *browser.Page {
 	harness.ForbidFaults(t)
 	endpoint := startInterceptingProxy(t, harness.GetShared(t).ClientConfig.Endpoints[0], func(writer http.ResponseWriter, request *http.Request) bool {
 		if request.Method == http.MethodPost {
-			fmt.Fprint(writer, `{"chainId": "", "height": "1", "accountCount": "1", "supply": "1", "inTransit": "0", "proofTimeMicros": "250000", "problems": [],
-				"activity": [], "orderers": [], "nodes": [], "provers": [], "shards": [{"shard": 0, "unorderedBlocks": 6}, {"shard": 1, "unorderedBlocks": 7}]}`)
+			fmt.Fprintf(writer, `{"chainId": "", "height": "1", "accountCount": "1", "supply": "1", "inTransit": "0", "proofTimeMicros": "250000", "problems": [],
+				"activity": [%s], "orderers": [], "nodes": [], "provers": [], "shards": [%s]}`, activity, shards)
 		}
 		return request.Method == http.MethodPost
 	})
 	page := browser.Start(t)
 	page.SignIn(endpoint, "token")
+	return page
+}
+
+// With a real load, the figures would depend on the machine's speed.
+func TestDashboardComputesRatesAndTotalsFromTheActivity(t *testing.T) {
+	t.Parallel()
+	var seconds []string
+	for index, paymentCount := range []int{1000, 10, 20, 30, 40, 50} {
+		seconds = append(seconds, fmt.Sprintf(`{"time": "2026-01-01T00:00:0%dZ", "paymentCount": %d, "rejectionCount": %[1]d, "meanLatencyMicros": "%[1]d00000", "maxLatencyMicros": "900000"}`,
+			index, paymentCount))
+	}
+	page := openPageWithStatus(t, strings.Join(seconds, ","), `{"shard": 0, "unorderedBlocks": 0}`)
+	// The rates and the latency cover the last 5 seconds, and the latency is weighted by the outcomes.
+	page.WaitForText("#payment-rate, #rejection-rate, #final-latency", `^30\|3\|367 ms$`)
+	page.WaitForText("#throughput-summary", `^Payments: 1,150\. Rejections: 15\. Last 6 s\.$`)
+}
+
+func TestDashboardDoesNotCallABacklogHealthy(t *testing.T) {
+	t.Parallel()
+	page := openPageWithStatus(t, "", `{"shard": 0, "unorderedBlocks": 6}, {"shard": 1, "unorderedBlocks": 7}`)
 	page.WaitForText("#health.warning", "^Slow: blocks are queuing on 1 of 2 shards")
 	page.WaitForText("#shards .warning", "^#1: 7[^|]*$")
 }

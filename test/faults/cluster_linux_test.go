@@ -21,7 +21,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/launcher"
 	"github.com/pollard-pay/pollard/test/harness"
 	"github.com/pollard-pay/pollard/test/history"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const (
@@ -240,16 +239,6 @@ func (c *testCluster) waitUntilSteady(check func() error) {
 		for range 3 {
 			harness.RequireNoError(c.t, check())
 		}
-	}
-}
-
-// excuseOnBusyMachine treats an err that matches symptom as a known issue, except with -idle-machine.
-func (c *testCluster) excuseOnBusyMachine(symptom string, err error) {
-	c.t.Helper()
-	if *isMachineIdle {
-		harness.RequireNoError(c.t, err)
-	} else {
-		knownbug.ExpectIntermittentFailure(c.t, symptom, err)
 	}
 }
 

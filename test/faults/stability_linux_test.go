@@ -106,13 +106,7 @@ func (c *testCluster) requireStableLeadership(keepFault func()) {
 	for group, count := range c.countLeaderChanges() {
 		harness.LogStep(c.t, group, "changed its leader", count-before[group], "times")
 		if count > before[group]+maxLeaderChanges {
-			err := fmt.Errorf("%s changed its leader %d times, expected at most %d", group, count-before[group], maxLeaderChanges)
-			if !harness.HasRaceDetector() {
-				c.t.Error(err)
-			} else {
-				// The race detector can saturate the machine, and each stall beyond the heartbeat timeout costs an election.
-				c.excuseOnBusyMachine("changed its leader [45] times", err)
-			}
+			c.t.Errorf("%s changed its leader %d times, expected at most %d", group, count-before[group], maxLeaderChanges)
 		}
 	}
 }

@@ -10,19 +10,9 @@ import (
 // ExpectFailure fails the test unless err matches the regular expression symptom. So a fix must remove the mark.
 func ExpectFailure(t testing.TB, symptom string, err error) {
 	t.Helper()
-	if err == nil {
-		t.Errorf("the known issue with the symptom %q is gone: remove this mark and the issue in docs/known-issues.md", symptom)
-		return
-	}
-	ExpectIntermittentFailure(t, symptom, err)
-}
-
-// ExpectIntermittentFailure is ExpectFailure for a bug that depends on timing. A nil err is logged, and is no failure.
-func ExpectIntermittentFailure(t testing.TB, symptom string, err error) {
-	t.Helper()
 	switch {
 	case err == nil:
-		t.Logf("the known issue with the symptom %q did not show in this run", symptom)
+		t.Errorf("the known issue with the symptom %q is gone: remove this mark and the issue in docs/known-issues.md", symptom)
 	case regexp.MustCompile(symptom).MatchString(err.Error()):
 		t.Logf("failed as expected: %v", err)
 	default:

@@ -13,15 +13,11 @@ type failureRecorder struct {
 func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
 func TestOnlyTheStatedSymptomIsExpected(t *testing.T) {
-	for _, test := range []struct {
-		err                            error
-		failsStrict, failsIntermittent bool
-	}{{nil, true, false}, {errors.New("shard 1 is stuck"), false, false}, {errors.New("wrong balance"), true, true}} {
-		strict, intermittent := &failureRecorder{TB: t}, &failureRecorder{TB: t}
-		ExpectFailure(strict, `shard \d+ is stuck`, test.err)
-		ExpectIntermittentFailure(intermittent, `shard \d+ is stuck`, test.err)
-		if strict.hasFailed != test.failsStrict || intermittent.hasFailed != test.failsIntermittent {
-			t.Errorf("case %+v has the failures %t and %t", test, strict.hasFailed, intermittent.hasFailed)
+	for err, expectedFailure := range map[error]bool{nil: true, errors.New("shard 1 is stuck"): false, errors.New("wrong balance"): true} {
+		recorder := &failureRecorder{TB: t}
+		ExpectFailure(recorder, `shard \d+ is stuck`, err)
+		if recorder.hasFailed != expectedFailure {
+			t.Errorf("with the error %v, hasFailed is %t, expected %t", err, recorder.hasFailed, expectedFailure)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +16,11 @@ import (
 
 // runPoolScenario runs script on a healthy cluster of 8 shards, 4 nodes and 4 provers, and then makes all the usual checks.
 func runPoolScenario(t *testing.T, override func(*parameters), script func(*simulation)) {
-	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
+	runPoolScenarioWithSeed(t, *firstSeed, override, script)
+}
+
+func runPoolScenarioWithSeed(t *testing.T, seed uint64, override func(*parameters), script func(*simulation)) {
+	s := newSimulation(seed, getLogOutput(), func(p *parameters) {
 		*p = parameters{
 			shardCount: 8, nodeCount: 4, replicaCount: 3, proverCount: 4, workerCount: 16, proofTime: 200 * time.Millisecond,
 			timeOrderedIDShare: 1, maxLatency: time.Millisecond, reservesLoadPayers: true,
@@ -121,27 +126,29 @@ func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runPoolScenario(t, func(p *parameters) { p.workerCount = 1 }, func(s *simulation) {
-				healthy := s.loadEveryShard(3 * time.Second)
-				baseline := s.findWorstLatency(healthy)
-				slowDown(s)
-				s.loadEveryShard(3 * time.Second)
-				jobCounts := make([]int, s.shardCount)
-				s.observeJobs(func(_ string, shard block.ShardID) { jobCounts[shard]++ })
-				worst := s.findWorstLatency(s.loadEveryShard(4 * time.Second))
-				t.Logf("jobs per shard: %v", jobCounts)
-				if slices.Min(jobCounts) < 5 {
-					t.Error("expected at least 5 jobs for each shard, whose equal share is 10")
-				}
-				// The demand and the job are delayed, and the job may then wait for the prover's only worker.
-				maxRise := 2*delay + s.proofTime
-				t.Logf("the worst latency rose from %v to %v", baseline, worst)
-				if worst > baseline+maxRise {
-					t.Errorf("expected a rise of at most %v", maxRise)
-				}
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				runPoolScenarioWithSeed(t, seed, func(p *parameters) { p.workerCount = 1 }, func(s *simulation) {
+					healthy := s.loadEveryShard(3 * time.Second)
+					baseline := s.findWorstLatency(healthy)
+					slowDown(s)
+					s.loadEveryShard(3 * time.Second)
+					jobCounts := make([]int, s.shardCount)
+					s.observeJobs(func(_ string, shard block.ShardID) { jobCounts[shard]++ })
+					worst := s.findWorstLatency(s.loadEveryShard(4 * time.Second))
+					t.Logf("jobs per shard: %v", jobCounts)
+					if slices.Min(jobCounts) < 5 {
+						t.Error("expected at least 5 jobs for each shard, whose equal share is 10")
+					}
+					// The demand and the job are delayed, and the job may then wait for the prover's only worker.
+					maxRise := 2*delay + s.proofTime
+					t.Logf("the worst latency rose from %v to %v", baseline, worst)
+					if worst > baseline+maxRise {
+						t.Errorf("expected a rise of at most %v", maxRise)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const (
@@ -47,8 +50,8 @@ func (n *slowReplicas) Send(to string, message proto.Message) {
 
 func (n *slowReplicas) SendBulk(string, proto.Message) {}
 
-func TestSlowLookupRepeatsNoWork(t *testing.T) {
-	const expectedRequestCount = 5
+// runSlowLookup returns one receipt for each of keyCount keys, and fails the test if one is neither right nor unknown.
+func runSlowLookup(t *testing.T, keyCount int) (answers []receipt.Receipt, requestCount int) {
 	scheduler, network := simulator.NewScheduler(1), new(slowReplicas)
 	r := New(Options{
 		Name: "own", Loop: scheduler.NewProcess().NewLoop("router"), Network: network,
@@ -60,19 +63,39 @@ func TestSlowLookupRepeatsNoWork(t *testing.T) {
 		ActiveVersion: version.Max,
 		Placements:    []*wire.Placement{{Replicas: []string{"own", "leader", "third"}}},
 	}}})
-	lookups := make([]receipt.Lookup, expectedRequestCount*slowReplicaKeys)
+	lookups := make([]receipt.Lookup, keyCount)
 	for index := range lookups {
 		lookups[index].Key.From = block.AccountID(index + 1)
 	}
-	var answers []receipt.Receipt
 	r.Lookup(lookups, query.Options{Timeout: 5 * time.Second}, func(receipts []receipt.Receipt) { answers = receipts })
 	scheduler.RunFor(time.Minute)
-	if len(answers) != len(lookups) || network.requestCount != expectedRequestCount {
-		t.Errorf("%d requests gave %d receipts, expected %d and %d", network.requestCount, len(answers), expectedRequestCount, len(lookups))
+	if len(answers) != keyCount {
+		t.Fatalf("the lookup gave %d receipts, expected %d", len(answers), keyCount)
 	}
 	for index, answer := range answers {
-		if answer.Status != receipt.StatusFinal || answer.Height != block.Height(index+1) {
+		if !isUnknown(answer) && (answer.Status != receipt.StatusFinal || answer.Height != block.Height(index+1)) {
 			t.Fatalf("receipt %d is %+v, expected a final one of height %d", index, answer, index+1)
 		}
 	}
+	return answers, network.requestCount
+}
+
+func isUnknown(answer receipt.Receipt) bool { return answer.Status == receipt.StatusUnknown }
+
+func TestSlowLookupRepeatsNoWork(t *testing.T) {
+	const expectedRequestCount = 5
+	answers, requestCount := runSlowLookup(t, expectedRequestCount*slowReplicaKeys)
+	if index := slices.IndexFunc(answers, isUnknown); index >= 0 || requestCount != expectedRequestCount {
+		t.Errorf("after %d requests, the first unknown receipt has index %d, expected %d requests and none", requestCount, index, expectedRequestCount)
+	}
+}
+
+// The timeout ends a lookup although each attempt answers further keys. It keeps those that were answered.
+func TestKnownBugSlowLookupThatProgressesSettlesEveryKey(t *testing.T) {
+	answers, _ := runSlowLookup(t, 20*slowReplicaKeys)
+	var err error
+	if index := slices.IndexFunc(answers, isUnknown); index >= 0 {
+		err = fmt.Errorf("receipt %d is the first unknown one, expected none", index)
+	}
+	knownbug.ExpectFailure(t, `^receipt 1\d00 is the first unknown one`, err)
 }
