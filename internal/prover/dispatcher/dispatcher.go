@@ -99,6 +99,8 @@ type Dispatcher struct {
 	proposalDelayTicks int
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
+	// recentBlockCount counts the enqueued blocks, and decays with blockRateWindow.
+	recentBlockCount float64
 }
 
 // New returns a running dispatcher, which holds blocks until SetConfig names the provers.
@@ -112,6 +114,7 @@ func New(options Options) *Dispatcher {
 	eventloop.Repeat(options.Loop, tickInterval, func() bool {
 		d.ticks++
 		d.tickLateness.Observe(max(0, d.readClock()-d.tickTime-2*tickInterval))
+		d.updateRequiredWorkers(d.readClock() - d.tickTime)
 		d.tickTime = d.readClock()
 		d.updateCount = 0
 		d.assessProvers()
@@ -155,7 +158,10 @@ func (d *Dispatcher) Enqueue(sealed *state.SealedBlock, openTime time.Time) {
 		encoded: &wire.ProofJobBlock{Header: sealed.Header.AppendEncoding(nil), Body: sealed.EncodedBody, Witness: sealed.Witness},
 	}
 	d.newestBlocks.Store(sealed.Header.Shard, append(slices.Clip(d.listUnassignedBlocks(sealed.Header.Shard)), queued))
-	d.postChange(func() { d.addBlock(queued) })
+	d.postChange(func() {
+		d.recentBlockCount++
+		d.addBlock(queued)
+	})
 }
 
 // CancelShard forgets the shard's blocks, which can never be ordered, and stops their jobs.
