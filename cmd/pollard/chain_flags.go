@@ -16,11 +16,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/firstdata"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -35,6 +37,8 @@ type chainFlags struct {
 	proofTime                        time.Duration
 	maxBlocksPerProof                uint32
 	history                          newHistoryFlags
+	// isDataInLocation puts the first data into the history location instead of data directories.
+	isDataInLocation bool
 }
 
 func newChainFlags(command *cobra.Command) *chainFlags {
@@ -74,10 +78,12 @@ func (f *chainFlags) createCluster(directory string, topology *config.Topology) 
 	if err != nil {
 		return nil, err
 	}
-	return config.Create(directory, config.CreateOptions{
+	var stagedCluster *config.Cluster
+	options := config.CreateOptions{
 		Topology: topology, ShardCount: f.shardCount,
 		ProofTime: f.proofTime, ProofIterations: iterations, MaxBlocksPerProof: f.maxBlocksPerProof,
 		BuildGenesis: func(staged *config.Cluster, settings *wire.Config) (*wire.Genesis, error) {
+			stagedCluster = staged
 			built, err := f.buildGenesis(f.command.Context(), staged)
 			if err == nil {
 				built.Config, settings.History, settings.Assets = settings, history, assets
@@ -90,7 +96,28 @@ func (f *chainFlags) createCluster(directory string, topology *config.Topology) 
 			}
 			return orderer.Bootstrap(vfs.Default, dataDirectory, process.Name, process.Genesis)
 		},
-	})
+	}
+	if f.isDataInLocation {
+		objects, err := f.openSeedLocation(history)
+		if err != nil {
+			return nil, fmt.Errorf("--data-in-location: %w", err)
+		}
+		options.InitializeData = nil
+		options.BeforeCommit = func() error { return firstdata.Publish(f.command.Context(), stagedCluster, objects) }
+	}
+	return config.Create(directory, options)
+}
+
+// openSeedLocation requires conditional writes, on which the orderers' claims depend.
+func (f *chainFlags) openSeedLocation(history *wire.HistoryConfig) (objectstore.Store, error) {
+	if history == nil {
+		return nil, errors.New("--history-location is required")
+	}
+	objects, err := objectstore.Open(history.GetLocation(), defaultCommandTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return objects, checkBucket(f.command, objects)
 }
 
 // buildAssets returns nil for a genesis asset without a code.

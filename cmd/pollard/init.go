@@ -32,9 +32,14 @@ For each process, copy config/NAME to its host, and data/NAME, if it exists, as 
 Then run there:
 
   pollard ROLE --config CONFIG_DIRECTORY --data-dir DATA_DIRECTORY
-
-client.json has the endpoints and the admin token. Keep authority/ secret, and off the hosts.
 `
+
+const dataInLocationInstructions = `
+The first data is in the history location. Each process needs config/NAME, without balances/, and an empty data directory.
+Run 'pollard bootstrap' before each orderer and give each node --balances-from, as the Helm chart does.
+`
+
+const secretsNotice = "\nclient.json has the endpoints and the admin token. Keep authority/ secret, and off the hosts.\n"
 
 func init() {
 	command := &cobra.Command{
@@ -45,6 +50,8 @@ func init() {
 	chain := addChainFlags(command)
 	topologyPath := command.Flags().String("topology", "", "YAML `file` of the hosts and zones")
 	directory := command.Flags().String("cluster-dir", "", "the `directory` to create")
+	command.Flags().BoolVar(&chain.isDataInLocation, "data-in-location", false,
+		"write the first data and the opening balances to --history-location, as Kubernetes needs, instead of data/")
 	requireFlagsOrArguments(command, "topology", "cluster-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		topology, err := config.LoadTopology(*topologyPath)
@@ -59,6 +66,9 @@ func init() {
 			if err := c.WriteClientConfig(); err != nil {
 				return err
 			}
+			if chain.isDataInLocation {
+				return printProcesses(command, c, dataInLocationInstructions)
+			}
 			return printDeployment(command, c)
 		})
 	}
@@ -67,12 +77,16 @@ func init() {
 
 // printDeployment lists a new cluster's processes and says how to start them.
 func printDeployment(command *cobra.Command, c *config.Cluster) error {
+	return printProcesses(command, c, initInstructions)
+}
+
+func printProcesses(command *cobra.Command, c *config.Cluster, instructions string) error {
 	fmt.Fprintf(command.OutOrStdout(), "%s holds chain %s\n\n", c.Directory, chain.ComputeChainID(c.Genesis))
 	table := newTable(command, "NAME\tROLE\tZONE\tADDRESS\tENDPOINT")
 	for _, process := range c.Processes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", process.Name, process.Role, process.Zone, process.Advertise, process.Endpoint)
 	}
-	fmt.Fprint(table, initInstructions)
+	fmt.Fprint(table, instructions, secretsNotice)
 	if c.Genesis.GetConfig().GetHistory() == nil {
 		fmt.Fprint(table, "\n"+noBackupNotice)
 	}

@@ -40,12 +40,14 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 	logLevel := command.Flags().String("log-level", cmp.Or(os.Getenv("POLLARD_LOG_LEVEL"), "info"), "debug, info, warn or error; also $POLLARD_LOG_LEVEL")
 	var workerCount int
 	var firstCore uint16
-	var grpcListen string
+	var grpcListen, balancesLocation string
 	if role == wire.RoleNode {
 		// It is off by default, since callers need a route to a second port. The Go SDK then makes single unary payments with
 		// grpc-go, which halves their CPU time in the client, not in the node: see journal/one-rpc-stack.md.
 		command.Flags().StringVar(&grpcListen, "grpc-listen", os.Getenv(launcher.GRPCListenVariable),
 			"also serve the API on this `address`, which the Go SDK uses for single gRPC calls; also $"+launcher.GRPCListenVariable)
+		command.Flags().StringVar(&balancesLocation, "balances-from", "",
+			"copy imported opening balances from this history `location` to the data directory, once, instead of reading them from --config")
 	}
 	if role == wire.RoleProver {
 		command.Flags().Var(newIntegerValue(&workerCount), "workers", "concurrent proofs (default: as in the config, or one per core)")
@@ -60,12 +62,9 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 			return fmt.Errorf("--grpc-listen %q is not HOST:PORT or :PORT", grpcListen)
 		}
 		ctx, logOutput := newStopContext(command.Context()), queueOutputs()
-		process, err := config.LoadProcess(*configDirectory)
+		process, err := loadProcess(*configDirectory, role)
 		if err != nil {
 			return err
-		}
-		if process.Role != role {
-			return fmt.Errorf("--config %s belongs to %s, whose role is %s, expected %s", *configDirectory, process.Name, process.Role, role)
 		}
 		process.Workers = cmp.Or(workerCount, process.Workers)
 		var level slog.Level
@@ -74,13 +73,24 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 		}
 		logger := installLogger(logOutput, level)
 		logger.Info("starting", "name", process.Name, "version", version.GetRelease())
-		options := daemon.Options{Process: process, DataDirectory: *dataDirectory, GRPCListen: grpcListen, Logger: logger, CountLostLogLines: logOutput.CountLostLines}
+		options := daemon.Options{
+			Process: process, DataDirectory: *dataDirectory, GRPCListen: grpcListen, BalancesLocation: balancesLocation,
+			Logger: logger, CountLostLogLines: logOutput.CountLostLines,
+		}
 		if command.Flags().Changed("first-core") {
 			options.FirstCore = new(int(firstCore))
 		}
 		return daemon.Run(ctx, options)
 	}
 	return command
+}
+
+func loadProcess(configDirectory string, role wire.Role) (*config.Process, error) {
+	process, err := config.LoadProcess(configDirectory)
+	if err == nil && process.Role != role {
+		return nil, fmt.Errorf("--config %s belongs to %s, whose role is %s, expected %s", configDirectory, process.Name, process.Role, role)
+	}
+	return process, err
 }
 
 // newStopContext returns a context that ends with parent, with the cause daemon.ErrHandOver after SIGTERM.

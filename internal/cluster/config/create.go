@@ -35,7 +35,7 @@ type CreateOptions struct {
 	// BuildGenesis returns a genesis with config as its Config. It may change config and
 	// staged.ImportHash, and writes imported balances to staged.Directory.
 	BuildGenesis func(staged *Cluster, config *wire.Config) (*wire.Genesis, error)
-	// InitializeData writes the first data of an orderer or a node.
+	// InitializeData writes the first data of an orderer or a node. If it is nil, the cluster gets no data directories.
 	InitializeData func(process *Process, dataDirectory string) error
 	// BeforeCommit, if not nil, runs once all data is durable. Its error discards the cluster.
 	BeforeCommit func() error
@@ -128,7 +128,7 @@ func (c *Cluster) createConfig(options CreateOptions) (*wire.Config, error) {
 }
 
 func (c *Cluster) initializeData(process *Process, options CreateOptions) error {
-	if process.Role == wire.RoleProver {
+	if process.Role == wire.RoleProver || options.InitializeData == nil {
 		return nil
 	}
 	directory := c.GetDataDirectory(process.Name)
@@ -169,6 +169,7 @@ func (c *Cluster) writeProcess(member *Member, peers []*Member) (*Process, error
 		FormatVersion: formatVersion, ClusterID: c.ClusterID, Member: *member, Peers: mapPeers(peers),
 		Directory: c.GetPath(configDirectory, member.Name), Genesis: c.Genesis,
 	}
+	process.Stopped = false // Only the genesis records it.
 	sharedFiles := []string{genesisFile}
 	if member.Role == wire.RoleNode {
 		balanceFiles, err := fs.Glob(os.DirFS(c.Directory), genesis.BalancesDirectory+"/*")

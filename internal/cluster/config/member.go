@@ -47,6 +47,8 @@ type Member struct {
 	Workers int `yaml:"workers,omitempty"`
 	// Shards pins a prover. It is empty if the prover serves all shards.
 	Shards []uint32 `yaml:"shards,omitempty,flow"`
+	// Stopped registers a prover of the genesis as a spare one, whose absence is no problem. It joins the pool when it starts.
+	Stopped bool `yaml:"stopped,omitempty"`
 }
 
 // Resolve fills in the addresses that are unset and checks every field. Name and Role must be set.
@@ -99,6 +101,8 @@ func (m *Member) validate() error {
 		return fmt.Errorf("advertise is %q, expected the HOST:PORT that peers dial, with a port from 1 to 65535", m.Advertise)
 	case m.Role != wire.RoleProver && (m.Workers != 0 || len(m.Shards) > 0):
 		return errors.New("workers and shards apply to provers only")
+	case m.Role != wire.RoleProver && m.Stopped:
+		return errors.New("stopped applies to provers only")
 	case m.Role != wire.RoleNode && (m.APIListen != "" || m.Endpoint != ""):
 		return errors.New("api_listen and endpoint apply to nodes only")
 	case m.Workers < 0 || m.Workers > MaxWorkers:

@@ -35,6 +35,8 @@ type Process struct {
 
 	Directory string        `yaml:"-"`
 	Genesis   *wire.Genesis `yaml:"-"`
+	// BalancesParent, if not empty, has the imported opening balances instead of Directory.
+	BalancesParent string `yaml:"-"`
 }
 
 // Peer holds the addresses at which a process is reached.
@@ -96,7 +98,12 @@ func (p *Process) LoadProverKey() (ed25519.PrivateKey, error) {
 
 // LoadGenesisState returns a shard's state at height 0.
 func (p *Process) LoadGenesisState(shard block.ShardID) (*state.State, error) {
-	return genesis.LoadState(p.Genesis, p.Directory, shard)
+	return genesis.LoadState(p.Genesis, p.GetBalancesParent(), shard)
+}
+
+// GetBalancesParent returns the directory that has genesis.BalancesDirectory, if the opening balances were imported.
+func (p *Process) GetBalancesParent() string {
+	return cmp.Or(p.BalancesParent, p.Directory)
 }
 
 // ApplyPeers returns a copy of config with the addresses of Peers.

@@ -150,7 +150,7 @@ func (t *Topology) buildConfig(shardCount int) (*wire.Config, error) {
 		config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: member.Name, Zone: member.Zone, Address: member.Advertise, Endpoint: member.Endpoint})
 	}
 	for _, member := range t.Provers {
-		config.Provers = append(config.Provers, &wire.ProverConfig{Name: member.Name, Address: member.Advertise, Shards: member.Shards})
+		config.Provers = append(config.Provers, &wire.ProverConfig{Name: member.Name, Address: member.Advertise, Shards: member.Shards, Stopped: member.Stopped})
 	}
 	for shard := range uint32(shardCount) {
 		if !slices.ContainsFunc(t.Provers, func(prover *Member) bool { return len(prover.Shards) == 0 || slices.Contains(prover.Shards, shard) }) {

@@ -36,7 +36,9 @@ type Options struct {
 	FirstCore *int
 	// GRPCListen is the address of a node's port for small gRPC calls, or empty.
 	GRPCListen string
-	Logger     *slog.Logger
+	// BalancesLocation, if not empty, is the location from which a node copies imported opening balances to DataDirectory.
+	BalancesLocation string
+	Logger           *slog.Logger
 	// CountLostLogLines returns the number of lines that did not reach the output of Logger.
 	CountLostLogLines func() uint64
 }
@@ -91,6 +93,11 @@ func Run(ctx context.Context, options Options) error {
 		}
 		go d.watchDataDirectory()
 		d.startDiskMonitor()
+	}
+	if options.BalancesLocation != "" {
+		if err := d.downloadBalances(ctx); err != nil {
+			return fmt.Errorf("get the opening balances of %s: %w", process.Name, err)
+		}
 	}
 	tuneGarbageCollector(d.loop, process.Role)
 	role, err := d.startService()

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pollard-pay/pollard/internal/cluster/firstdata"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/gateway"
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
@@ -36,7 +37,7 @@ type adminNode struct {
 
 func (d *daemon) startNode() (*service, error) {
 	var imported backend.ImportedReferences
-	table, err := genesis.OpenReferences(d.Process.Genesis, d.Process.Directory)
+	table, err := genesis.OpenReferences(d.Process.Genesis, d.Process.GetBalancesParent())
 	if err != nil {
 		return nil, err
 	} else if table != nil {
@@ -94,6 +95,16 @@ func (d *daemon) startNode() (*service, error) {
 			d.Logger.Warn("stopping with open API calls", "error", err)
 		}
 	}}, nil
+}
+
+// downloadBalances makes the node use the opening balances in its data directory, which it first copies there if necessary.
+func (d *daemon) downloadBalances(ctx context.Context) error {
+	objects, err := openLocation(d.BalancesLocation)
+	if err != nil {
+		return err
+	}
+	d.Process.BalancesParent = d.DataDirectory
+	return firstdata.DownloadBalances(ctx, d.Process, d.DataDirectory, objects)
 }
 
 func openLocation(location string) (objectstore.Store, error) {

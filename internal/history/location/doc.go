@@ -15,6 +15,7 @@
 //	snapshots/..., shards/...      a snapshot, and each shard's state and index tables, which package store describes
 //	backlog/G/HEIGHT               says that the chain reached HEIGHT while the upload lagged by 5 s or more
 //	genesis/...                    the genesis, and any imported balances and references
+//	seeds/CLUSTER_ID/...           what a new cluster's processes need for their first data: see Seed
 //	manifests/numbered/...         the manifests before cluster version 5, whose last one makes earlier releases refuse the location
 //	probes/NUMBER                  the marks with which a restore looks for a running cluster before cluster version 5
 //

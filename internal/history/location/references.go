@@ -3,9 +3,39 @@ package location
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
-const referencePartPrefix = "genesis/references-"
+const (
+	referencePartPrefix = "genesis/references-"
+	// concurrentReferenceParts hides the latency of the requests for the table's parts.
+	concurrentReferenceParts = 32
+)
+
+// CopyReferenceParts writes the verified objects of names, which is the result of ListReferenceParts, to table.
+func (h *Head) CopyReferenceParts(ctx context.Context, names []string, table io.Writer) error {
+	for batch := range slices.Chunk(names, concurrentReferenceParts) {
+		var reads errgroup.Group
+		parts := make([][]byte, len(batch))
+		for index, name := range batch {
+			reads.Go(func() (err error) {
+				parts[index], err = readObject(ctx, h.objects, name)
+				return err
+			})
+		}
+		err := reads.Wait()
+		if err == nil {
+			_, err = table.Write(slices.Concat(parts...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // AddReferences lists the table of imported references, if a node without it has written h's origin and readPart, which is
 // OriginSource.ReadReferences, returns one. The result is h, or a later head with another origin. Other writers may be active.

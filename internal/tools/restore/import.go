@@ -3,17 +3,12 @@ package restore
 import (
 	"context"
 	"io"
-	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/pollard-pay/pollard/internal/cluster/firstdata"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
-
-// concurrentReferenceParts hides the latency of the requests for the table's parts.
-const concurrentReferenceParts = 32
 
 // restoreImport writes the opening balances and the table of references to clusterDirectory.
 func (r *restorer) restoreImport(ctx context.Context, clusterDirectory string) error {
@@ -30,7 +25,7 @@ func (r *restorer) restoreImport(ctx context.Context, clusterDirectory string) e
 	if r.Head == nil {
 		return r.copyReferences(clusterDirectory)
 	}
-	return r.downloadReferences(ctx, clusterDirectory)
+	return firstdata.DownloadReferences(ctx, r.Head, clusterDirectory)
 }
 
 func (r *restorer) readOpeningState(ctx context.Context, shard block.ShardID) (*state.State, error) {
@@ -55,32 +50,5 @@ func (r *restorer) copyReferences(clusterDirectory string) error {
 				return err
 			}
 		}
-	})
-}
-
-func (r *restorer) downloadReferences(ctx context.Context, clusterDirectory string) error {
-	names, err := r.Head.ListReferenceParts(ctx)
-	if len(names) == 0 {
-		return err
-	}
-	return genesis.SaveReferences(clusterDirectory, func(table io.Writer) error {
-		for batch := range slices.Chunk(names, concurrentReferenceParts) {
-			var reads errgroup.Group
-			parts := make([][]byte, len(batch))
-			for index, name := range batch {
-				reads.Go(func() (err error) {
-					parts[index], err = r.reader.ReadObject(ctx, name)
-					return err
-				})
-			}
-			err := reads.Wait()
-			if err == nil {
-				_, err = table.Write(slices.Concat(parts...))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
 	})
 }
