@@ -123,6 +123,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 ## Operations
 
 - [Cluster directories, first data and certificates](cluster-directories.md)
+- [Kubernetes: first data, Secrets and rollouts](kubernetes.md)
 - [Cluster versions and rolling upgrades](cluster-versions.md)
 - [The end of cluster version 3](end-of-version-3.md)
 - [Revoking certificates](certificate-revocation.md)

@@ -29,3 +29,6 @@ func startChild(command *exec.Cmd, prepareThread func() error) (exited <-chan er
 	}()
 	return waitErrors, <-startErrors
 }
+
+// StartChild starts command in such a way that it cannot outlive the test's process, and sends the result of its Wait to exited.
+func StartChild(command *exec.Cmd) (exited <-chan error, err error) { return startChild(command, nil) }
