@@ -92,16 +92,21 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	defer s.mutex.Unlock()
 	accountCount := s.state.AccountCount()
 	history = appendAssetCountEntries(history, s.state, header)
+	// From locatedCount on, history has an entry for each write of a short account.
+	locatedCount := len(history)
 	s.stateErr = applyBody(s.state, header, body, func(accountIndex uint64, stored state.ShortWords) {
-		record, isFirst := buffers.locators.recordWrite(accountIndex)
-		switch {
-		case !isFirst:
-		case stored.IsMarker():
-			history = appendAccountEntries(history, accountIndex, header, new(s.state.GetAccount(accountIndex)), record)
-		default:
-			history = append(history, index.Entry{Key: accountIndex, Number: uint64(header.Number), Values: stored, LocalValue: uint64(record)})
+		if !stored.IsMarker() {
+			history = append(history, index.Entry{Key: accountIndex, Number: uint64(header.Number), Values: stored})
+			return
 		}
+		history = buffers.locators.keepFirstWrites(history, locatedCount)
+		record, isFirst := buffers.locators.recordWrite(accountIndex)
+		if isFirst {
+			history = appendAccountEntries(history, accountIndex, header, new(s.state.GetAccount(accountIndex)), record)
+		}
+		locatedCount = len(history)
 	})
+	history = buffers.locators.keepFirstWrites(history, locatedCount)
 	if s.stateErr != nil {
 		return s.stateErr
 	}

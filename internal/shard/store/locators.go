@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
@@ -57,10 +58,14 @@ type locatorSlot struct {
 	locator      locator
 }
 
+func (t *locatorTable) getHomePosition(accountIndex uint64) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return accountIndex * multiplier >> t.shift
+}
+
 // findSlot returns the account's slot, or the free one that it would take.
 func (t *locatorTable) findSlot(accountIndex uint64) *locatorSlot {
-	const multiplier = 0x9e3779b97f4a7c15
-	for position := accountIndex * multiplier >> t.shift; ; position = (position + 1) & uint64(len(t.slots)-1) {
+	for position := t.getHomePosition(accountIndex); ; position = (position + 1) & uint64(len(t.slots)-1) {
 		if slot := &t.slots[position]; slot.key == 0 || slot.key == uint32(accountIndex+1) {
 			return slot
 		}
@@ -124,6 +129,27 @@ func (t *locatorTable) recordWrite(accountIndex uint64) (_ locator, isFirst bool
 	}
 	isFirst, slot.isWritten = !slot.isWritten, true
 	return slot.locator, isFirst
+}
+
+// keepFirstWrites calls recordWrite for the account of each entry from start on. It keeps those of first writes, and sets their
+// locators. The cache misses of the slots overlap here, which they would not between the writes.
+func (t *locatorTable) keepFirstWrites(entries []index.Entry, start int) []index.Entry {
+	var positions [64]uint32
+	kept := entries[:start]
+	for batch := range slices.Chunk(entries[start:], len(positions)) {
+		for offset := range batch {
+			positions[offset] = uint32(t.getHomePosition(batch[offset].Key))
+		}
+		prefetch.Items(t.slots, positions[:len(batch)])
+		for _, entry := range batch {
+			record, isFirst := t.recordWrite(entry.Key)
+			if isFirst {
+				entry.LocalValue = uint64(record)
+				kept = append(kept, entry)
+			}
+		}
+	}
+	return kept
 }
 
 // appendSegmentEntries appends the entries of the segments that body consumed.
