@@ -113,3 +113,9 @@ Two shorter runs followed at the same rate. Neither had a wrong answer or a diff
 | All nodes of one region, a node of another and two orderers lose power within 3 s. The nodes restart at once, and the orderers only after the run | The nodes answered `/readyz` after 1.1 to 2.1 s. Those that we examined led again after 19 to 21 s. A shard that had lost two replicas stopped meanwhile, and with it nearly every call of 40, for about 10 s. Latency was normal after 35 s. 0.2% of the batched payments timed out after 30 s and were resent | Nothing final is lost |
 
 The two borrowings used 355 core-hours.
+
+## The third question
+
+Since that run we have changed [the region's return](returning-nodes.md), the copy of states and the shedder's thresholds. One machine cannot say whether that helps here: its rig showed a costly return only with
+limited TCP buffers and a skewed load, refused nothing in a step, and has no room for eight states of 250 MB on each of 24 nodes. **At the whole target, is the step still refused, is a region's return still worse than its loss,
+and does an emptied node store new blocks of all its shards within 60 s?** These misses appeared only at this size, so the cluster is the same, and it runs once.
