@@ -84,6 +84,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 
 - [A statement page reads only its own records](statement-pages.md)
 - [The cost of the feed, exports, statements and the other commands](other-calls.md)
+- [Sinks for PostgreSQL and Kafka](feed-sinks.md)
 - [Limits, debt and linked transfers without a cost for other accounts](wallet-rules.md)
 - [A model of the wallet rules, and ten mistakes in their design](wallet-model.md)
 - [Limit profiles: rules that each shard adopts, and their cost](limit-profiles.md)

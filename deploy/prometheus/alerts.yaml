@@ -172,6 +172,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its log."
           runbook: docs/runbook.md#pollardloglineslost
+      - alert: PollardSinkBehind
+        # One series for both causes, so that a sink that keeps restarting does not reset the timer.
+        expr: max by (instance) (pollard_sink_lag_seconds > 60 or up{job="pollard-sink"} == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The sink {{ $labels.instance }} has stopped, or is over a minute behind the ledger."
+          runbook: docs/runbook.md#pollardsinkbehind
   # A hung disk must be known before the next restart. With a scrape every 2 s, this fires within 10 s.
   - name: pollard-disks
     interval: 1s

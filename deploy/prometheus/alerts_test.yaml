@@ -189,3 +189,21 @@ tests:
               summary: "The disk of /var/lib/pollard/orderer-1 on orderer-1 hangs, so that process counts as failed."
               runbook: docs/runbook.md#pollarddiskhung
       - {alertname: PollardDiskHung, eval_time: 30s, exp_alerts: []}
+
+  - name: a sink that lags, is down, or alternates between both fires, and one that catches up does not
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x10}
+      - {series: 'pollard_sink_lag_seconds{job="pollard-sink", instance="lagging"}', values: 1+60x10}
+      - {series: 'up{job="pollard-sink", instance="stopped"}', values: 0x10}
+      - {series: 'pollard_sink_lag_seconds{job="pollard-sink", instance="restarting"}', values: 90 90 stale _ 90 90 stale _ 90 90 90}
+      - {series: 'up{job="pollard-sink", instance="restarting"}', values: 1 1 0 0 1 1 0 0 1 1 1}
+      - {series: 'pollard_sink_lag_seconds{job="pollard-sink", instance="recovered"}', values: 1 1 1 1 1 300 200 100 1 1 1}
+      - {series: 'up{job="pollard-sink", instance="recovered"}', values: 1x10}
+    promql_expr_test:
+      - expr: max by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PollardSinkBehind", instance="lagging"}', value: 1}
+          - {labels: '{alertname="PollardSinkBehind", instance="stopped"}', value: 1}
+          - {labels: '{alertname="PollardSinkBehind", instance="restarting"}', value: 1}

@@ -8,7 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/tools/sink"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -34,6 +37,13 @@ func TestAlertsUseExportedMetricsAndHaveRunbookEntries(t *testing.T) {
 		_, err = io.Copy(&exported, response.Body)
 		harness.RequireNoError(t, err)
 		harness.RequireNoError(t, response.Body.Close())
+	}
+	sinkRegistry := prometheus.NewRegistry()
+	sink.NewMetrics(sinkRegistry)
+	sinkMetrics, err := sinkRegistry.Gather()
+	harness.RequireNoError(t, err)
+	for _, family := range sinkMetrics {
+		exported.WriteString(family.GetName() + "\n")
 	}
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
 	harness.RequireNoError(t, err)

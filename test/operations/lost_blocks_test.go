@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/tools/sink/sinktest"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -149,6 +150,8 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	harness.RequireNoError(t, err)
 	harness.RequireFinal(t, ledger, client.Transfer{From: remotePayer, To: created.Account, Amount: 3})
 	load.WaitForProgress(t)
+	topic := sinktest.StartKafka(t)
+	copyEvents(t, c, topic, readFeedEvents(t, c, 1))
 	for _, name := range lostNames {
 		c.GetProcess(name).Kill(t)
 	}
@@ -205,6 +208,9 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	if loss := waitForLossEvent(t, ledger, 1); loss.GetShard() != 0 || loss.GetFirstHeight() != report.FirstHeight {
 		t.Errorf("the feed has the loss %v, expected shard 0 from height %d", loss, report.FirstHeight)
 	}
+
+	lossName := requireLoss(t, c, topic, fmt.Sprintf("shard 0 has lost its blocks from height %d on, so its delivered events of heights %[1]d to", report.FirstHeight))
+	copyEvents(t, c, topic, readFeedEvents(t, c, 1), "--accept-loss", lossName)
 
 	// Every payment is sent again, and only the lost ones execute.
 	var transfers []client.Transfer

@@ -21,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/tools/sink/sinktest"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -159,6 +160,9 @@ func TestNewLocationStartsAboveLostHistoryUnderLoad(t *testing.T) {
 		l.requireHistoryAbove(t, next, lost[0])
 	}
 	check()
+	topic := sinktest.StartKafka(t)
+	lossName := requireLoss(t, l.Cluster, topic, fmt.Sprintf("heights 1 to %d cannot be delivered", lost[0].GetLastHeight()))
+	copyEvents(t, l.Cluster, topic, readFeedEvents(t, l.Cluster, lost[0].GetLastHeight()+1), "--accept-loss", lossName)
 	l.RunCommand(t, "cluster", "seal", commandTimeout).RequireSuccess(t)
 	l.Stop(t)
 	l.Cluster = restoreCluster(t, next)

@@ -54,6 +54,12 @@ func parseFeedCursor(text string) (cursor feedCursor, _ error) {
 	return cursor, nil
 }
 
+// ParseCursorHeight returns the last height that a cursor covers.
+func ParseCursorHeight(text string) (uint64, error) {
+	cursor, err := parseFeedCursor(text)
+	return uint64(cursor.height), err
+}
+
 // resolveCursor returns the height of a cursor of this chain, and its chain hash.
 func (s *Service) resolveCursor(ctx context.Context, text string) (_ block.Height, chainHash block.Hash, _ error) {
 	cursor, err := parseFeedCursor(text)

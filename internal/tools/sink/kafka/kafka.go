@@ -1,0 +1,278 @@
+// Package kafka is the sink.Destination of a Kafka topic. It writes the records and the checkpoint in one Kafka transaction.
+package kafka
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/pollard-pay/pollard/internal/tools/sink"
+)
+
+const (
+	// CheckpointSuffix makes the name of the checkpoint's topic from that of the events.
+	CheckpointSuffix = "-checkpoint"
+
+	checkpointKey = "checkpoint"
+	// sessionKey marks the end of the checkpoints that Open must read.
+	sessionKey = "session"
+	// brokerDefault is the partition count or replication factor of a new topic.
+	brokerDefault = -1
+	// encodingEventCount is the number of events that one goroutine encodes.
+	encodingEventCount = 2048
+	maxBufferedRecords = 1 << 17
+)
+
+// checkpointTopicConfig keeps the last checkpoint for ever. Small segments bound what Open reads, since the active one is never compacted.
+var checkpointTopicConfig = map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("16777216")}
+
+var permanentErrors = []error{
+	kerr.SaslAuthenticationFailed, kerr.UnsupportedSaslMechanism, kerr.IllegalSaslState, kerr.TopicAuthorizationFailed, kerr.ClusterAuthorizationFailed,
+	kerr.TransactionalIDAuthorizationFailed, kerr.InvalidTopicException, kerr.InvalidReplicationFactor, kerr.InvalidTransactionTimeout,
+	kerr.PolicyViolation, kerr.MessageTooLarge, kerr.InvalidRecord, kerr.UnsupportedVersion,
+}
+
+// storedCheckpoint is the value of a record with checkpointKey.
+type storedCheckpoint struct {
+	sink.Checkpoint
+	// PartitionCount stays as it was at the start, since another one would move accounts between partitions.
+	PartitionCount int `json:"partition_count"`
+}
+
+// Destination is a topic.
+type Destination struct {
+	topic             string
+	connectionOptions []kgo.Opt
+}
+
+// New checks config, and does not connect.
+func New(config Config) (*Destination, error) {
+	options, err := config.buildConnectionOptions()
+	return &Destination{topic: config.Topic, connectionOptions: options}, err
+}
+
+type session struct {
+	*Destination
+	producer        *kgo.Client
+	checkpointTopic string
+	partitionCount  int
+}
+
+// Open implements sink.Destination. It creates the topics if they are missing.
+func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, error) {
+	// The first use of the transactional ID aborts the open transaction of its previous producer, and fences that one.
+	producer, err := kgo.NewClient(slices.Concat(d.connectionOptions, []kgo.Opt{
+		kgo.TransactionalID("pollard-sink-" + d.topic), kgo.TransactionTimeout(sink.TransactionTimeout),
+		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.MaxBufferedRecords(maxBufferedRecords),
+	})...)
+	if err != nil {
+		return nil, sink.Checkpoint{}, sink.PermanentError{Cause: err}
+	}
+	s := &session{Destination: d, producer: producer, checkpointTopic: d.topic + CheckpointSuffix}
+	var stored storedCheckpoint
+	err = s.runOrClose(ctx, func() (err error) {
+		if err := s.prepareCheckpointTopic(ctx); err != nil {
+			return fmt.Errorf("topic %s: %w", s.checkpointTopic, err)
+		}
+		stored, err = s.readCheckpoint(ctx)
+		if err != nil {
+			return fmt.Errorf("read topic %s: %w", s.checkpointTopic, err)
+		}
+		if err := s.prepareEventTopic(ctx, stored); err != nil {
+			return fmt.Errorf("topic %s: %w", s.topic, err)
+		}
+		return nil
+	})
+	if err != nil {
+		s.Close()
+		return nil, sink.Checkpoint{}, err
+	}
+	return s, stored.Checkpoint, nil
+}
+
+// runOrClose closes the producer if ctx ends first: it would otherwise wait without limit for the outcome of a sent record.
+func (s *session) runOrClose(ctx context.Context, run func() error) error {
+	defer context.AfterFunc(ctx, s.Close)()
+	err := run()
+	if slices.ContainsFunc(permanentErrors, func(permanent error) bool { return errors.Is(err, permanent) }) {
+		return sink.PermanentError{Cause: err}
+	}
+	return err
+}
+
+// countPartitions returns 0 for a missing topic.
+func (s *session) countPartitions(ctx context.Context, topic string) (int, error) {
+	topics, err := kadm.NewClient(s.producer).ListTopics(ctx, topic)
+	if err != nil || errors.Is(topics[topic].Err, kerr.UnknownTopicOrPartition) {
+		return 0, err
+	}
+	return len(topics[topic].Partitions), topics[topic].Err
+}
+
+func (s *session) prepareCheckpointTopic(ctx context.Context) error {
+	admin := kadm.NewClient(s.producer)
+	partitionCount, err := s.countPartitions(ctx, s.checkpointTopic)
+	if err != nil {
+		return err
+	}
+	if partitionCount == 0 {
+		_, err := admin.CreateTopic(ctx, 1, brokerDefault, checkpointTopicConfig, s.checkpointTopic)
+		return err
+	}
+	return s.checkCleanupPolicy(ctx, s.checkpointTopic, "compact")
+}
+
+// checkCleanupPolicy refuses a policy under which Kafka would delete the checkpoint, or all but the last event of an account.
+func (s *session) checkCleanupPolicy(ctx context.Context, topic, expected string) error {
+	configs, err := kadm.NewClient(s.producer).DescribeTopicConfigs(ctx, topic)
+	if err != nil {
+		return err
+	}
+	_, err = configs.On(topic, func(resource *kadm.ResourceConfig) error {
+		for _, config := range resource.Configs {
+			if policy := strings.TrimSpace(config.MaybeValue()); config.Key == "cleanup.policy" && policy != expected {
+				return sink.PermanentError{Cause: fmt.Errorf("cleanup.policy is %q, expected %q", policy, expected)}
+			}
+		}
+		return resource.Err
+	})
+	return err
+}
+
+// readCheckpoint commits a record of its own, and reads up to it. A consumer gets that only after every earlier transaction is decided.
+func (s *session) readCheckpoint(ctx context.Context) (stored storedCheckpoint, _ error) {
+	marker := &kgo.Record{Topic: s.checkpointTopic, Key: []byte(sessionKey), Value: []byte("{}")}
+	if err := s.runTransaction(ctx, func() error { return s.producer.ProduceSync(ctx, marker).FirstErr() }); err != nil {
+		return stored, err
+	}
+	consumer, err := kgo.NewClient(slices.Concat(s.connectionOptions, []kgo.Opt{
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.checkpointTopic: {0: kgo.NewOffset().AtStart()}}),
+	})...)
+	if err != nil {
+		return stored, err
+	}
+	defer consumer.Close()
+	value := []byte("{}")
+	for {
+		fetches := consumer.PollFetches(ctx)
+		if err := fetches.Err(); err != nil {
+			return stored, err
+		}
+		for record := range fetches.RecordsAll() {
+			if record.Offset >= marker.Offset {
+				if err := json.Unmarshal(value, &stored); err != nil {
+					return stored, sink.PermanentError{Cause: err}
+				}
+				return stored, nil
+			}
+			if string(record.Key) == checkpointKey {
+				value = record.Value
+			}
+		}
+	}
+}
+
+// prepareEventTopic sets partitionCount. The first checkpoint is committed before any event, so a topic without one must be empty.
+func (s *session) prepareEventTopic(ctx context.Context, stored storedCheckpoint) error {
+	admin := kadm.NewClient(s.producer)
+	partitionCount, err := s.countPartitions(ctx, s.topic)
+	switch {
+	case err != nil:
+		return err
+	case partitionCount < stored.PartitionCount:
+		return sink.PermanentError{Cause: fmt.Errorf("it has %d partitions, expected %d: if it was deleted, delete %s too", partitionCount, stored.PartitionCount, s.checkpointTopic)}
+	case partitionCount == 0:
+		created, err := admin.CreateTopic(ctx, brokerDefault, brokerDefault, map[string]*string{"cleanup.policy": new("delete")}, s.topic)
+		s.partitionCount = int(created.NumPartitions)
+		if err == nil && s.partitionCount <= 0 {
+			return errors.New("the broker has created it without reporting its partitions")
+		}
+		return err
+	case stored.PartitionCount > 0:
+		partitionCount = stored.PartitionCount
+	default:
+		if err := s.checkTopicIsEmpty(ctx); err != nil {
+			return err
+		}
+	}
+	s.partitionCount = partitionCount
+	return s.checkCleanupPolicy(ctx, s.topic, "delete")
+}
+
+func (s *session) checkTopicIsEmpty(ctx context.Context) error {
+	offsets, err := kadm.NewClient(s.producer).ListEndOffsets(ctx, s.topic)
+	if err := errors.Join(err, offsets.Error()); err != nil {
+		return err
+	}
+	for _, end := range offsets[s.topic] {
+		if end.Offset > 0 {
+			return sink.PermanentError{Cause: fmt.Errorf("it has records, but %s has no checkpoint: use a new topic", s.checkpointTopic)}
+		}
+	}
+	return nil
+}
+
+func (s *session) Commit(ctx context.Context, transaction sink.Transaction) error {
+	return s.runOrClose(ctx, func() error {
+		return s.runTransaction(ctx, func() error { return s.produceRecords(ctx, transaction) })
+	})
+}
+
+func (s *session) produceRecords(ctx context.Context, transaction sink.Transaction) error {
+	firstError := kgo.AbortingFirstErrPromise(s.producer)
+	produce := func(records []kgo.Record) {
+		for index := range records {
+			s.producer.Produce(ctx, &records[index], firstError.Promise())
+		}
+	}
+	if transaction.Loss != nil {
+		records, err := buildLossRecords(transaction.Loss, s.topic, s.partitionCount)
+		if err != nil {
+			return err
+		}
+		produce(records)
+	}
+	var chunks []func() ([]kgo.Record, error)
+	for events := range slices.Chunk(transaction.Events, encodingEventCount) {
+		getRecords := sync.OnceValues(func() ([]kgo.Record, error) { return buildRecords(events, s.topic, s.partitionCount) })
+		chunks = append(chunks, getRecords)
+		go func() { _, _ = getRecords() }() // The next loop takes the results in order.
+	}
+	for _, getRecords := range chunks {
+		records, err := getRecords()
+		if err != nil {
+			return err
+		}
+		produce(records)
+	}
+	value, err := json.Marshal(storedCheckpoint{transaction.Checkpoint, s.partitionCount})
+	if err != nil {
+		return err
+	}
+	produce([]kgo.Record{{Topic: s.checkpointTopic, Key: []byte(checkpointKey), Value: value}})
+	if err := s.producer.Flush(ctx); err != nil {
+		return err
+	}
+	return firstError.Err()
+}
+
+// runTransaction leaves a failed transaction open. The next Open aborts it, or else the broker does after its timeout.
+func (s *session) runTransaction(ctx context.Context, produce func() error) error {
+	if err := s.producer.BeginTransaction(); err != nil {
+		return err
+	}
+	if err := produce(); err != nil {
+		return err
+	}
+	return s.producer.EndTransaction(ctx, kgo.TryCommit)
+}
+
+func (s *session) Close() { s.producer.Close() }

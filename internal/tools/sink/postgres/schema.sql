@@ -1,0 +1,73 @@
+CREATE TABLE pollard_events (
+    height            bigint NOT NULL,
+    position          integer NOT NULL,
+    time              timestamptz NOT NULL,
+    kind              text NOT NULL,
+    status            text NOT NULL,
+    reason            text,
+    id                uuid,
+    from_account      bigint,
+    to_account        bigint,
+    amount            numeric(20) NOT NULL,
+    asset             text,
+    credit_accounts   bigint[],
+    credit_amounts    numeric(20)[],
+    reference         text,
+    reference_bytes   bytea,
+    code              integer NOT NULL,
+    external_id       text,
+    hold_id           uuid,
+    payment_id        uuid,
+    expires_at        timestamptz,
+    refunder          bigint,
+    counterparty      bigint,
+    escrow_account    bigint,
+    linked            boolean NOT NULL,
+    force             boolean NOT NULL,
+    whole_hold        boolean NOT NULL,
+    keep_open         boolean NOT NULL,
+    up_to             boolean NOT NULL,
+    caller            text,
+    new_account       bigint,
+    account_code      integer,
+    cause             integer,
+    limits            jsonb,
+    loss_shard        integer,
+    loss_first_height bigint,
+    PRIMARY KEY (height, position)
+);
+
+-- The sink needs only the primary key, and does not recreate an index that is dropped.
+CREATE INDEX ON pollard_events (id);
+CREATE INDEX ON pollard_events (from_account, height);
+CREATE INDEX ON pollard_events (to_account, height) WHERE to_account IS NOT NULL;
+CREATE INDEX ON pollard_events USING gin (credit_accounts) WHERE credit_accounts IS NOT NULL;
+CREATE INDEX ON pollard_events (escrow_account, height) WHERE escrow_account IS NOT NULL;
+CREATE INDEX ON pollard_events (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX ON pollard_events (hold_id) WHERE hold_id IS NOT NULL;
+CREATE INDEX ON pollard_events (payment_id) WHERE payment_id IS NOT NULL;
+CREATE INDEX ON pollard_events USING brin (time);
+
+-- The rows that --accept-loss has taken from pollard_events.
+CREATE TABLE pollard_removed_events (loss text NOT NULL, LIKE pollard_events);
+
+CREATE TABLE pollard_checkpoint (
+    is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
+    session     uuid,
+    checkpoint  jsonb NOT NULL
+);
+INSERT INTO pollard_checkpoint (checkpoint) VALUES ('{}');
+
+-- The changes of one account's balance. Unlike a condition on a view, the argument reaches the index of credit_accounts.
+CREATE FUNCTION pollard_entries(account bigint)
+RETURNS TABLE (height bigint, "position" integer, "time" timestamptz, kind text, id uuid, counterparty bigint, amount numeric, reference text, external_id text)
+LANGUAGE sql STABLE AS $$
+    SELECT e.height, e.position, e.time, e.kind, e.id, entry.counterparty, entry.amount, e.reference, e.external_id
+    FROM pollard_events e,
+        unnest(coalesce(e.credit_accounts, ARRAY[e.to_account]), coalesce(e.credit_amounts, ARRAY[e.amount])) AS credit(payee, amount),
+        LATERAL (VALUES (coalesce(e.escrow_account, e.from_account), credit.payee, -credit.amount),
+                        (credit.payee, e.from_account, credit.amount)) AS entry(owner, counterparty, amount)
+    WHERE (e.from_account = account OR e.to_account = account OR e.credit_accounts @> ARRAY[account] OR e.escrow_account = account)
+        AND entry.owner = account AND e.status = 'final'
+        AND e.kind IN ('transfer', 'split', 'capture', 'refund', 'overflow', 'release_overflow', 'return_overflow', 'escrow', 'return_escrow')
+$$;
