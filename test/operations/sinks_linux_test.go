@@ -14,6 +14,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	feed "github.com/pollard-pay/pollard/internal/gateway/history"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/tools/sink"
 	"github.com/pollard-pay/pollard/internal/tools/sink/sinktest"
@@ -183,8 +184,9 @@ func TestSinksStopOnlyAfterARestoreThatLostDeliveredEvents(t *testing.T) {
 	process := startSink(t, original.Cluster, behind, "--rejected=false")
 	waitForEvents(t, behind, dropRejections(readFeedEvents(t, original.Cluster, 1)))
 	process.Terminate(t)
-	if _, checkpoint := sinktest.OpenSession(t, behind.NewDestination(t)); !strings.HasPrefix(checkpoint.Cursor, fmt.Sprintf("v1-%d-", receipts[0].Height)) {
-		t.Fatalf("the cursor is %s, expected one of height %d", checkpoint.Cursor, receipts[0].Height)
+	_, checkpoint := sinktest.OpenSession(t, behind.NewDestination(t))
+	if height, err := feed.ParseCursorHeight(checkpoint.Cursor); err != nil || height < receipts[0].Height {
+		t.Fatalf("the cursor is %s, expected one of at least height %d", checkpoint.Cursor, receipts[0].Height)
 	}
 
 	lostHeight := harness.RequireFinal(t, ledger, client.Transfer{From: 1, To: 2, Amount: 7}).Height

@@ -43,6 +43,30 @@ func TestExtremeEventsSetEveryField(t *testing.T) {
 	}
 }
 
+func TestEntriesHaveOnlyBalanceChanges(t *testing.T) {
+	t.Parallel()
+	server, events := sinktest.StartPostgres(t), sinktest.NewPayments(1, 6)
+	for index, transfer := range []*pollardv1.Transfer{
+		{Kind: pollardv1.Kind_KIND_SPLIT, From: 1, Amount: 7, Credits: []*pollardv1.Credit{{To: 2, Amount: 3}, {To: 3, Amount: 4}}},
+		{Kind: pollardv1.Kind_KIND_HOLD, From: 1, To: 2, Amount: 5},
+		{From: 1, To: 2, UpTo: new(true)},
+		{From: 1, To: 2, Amount: 8},
+		{Kind: pollardv1.Kind_KIND_ESCROW, From: 1, To: 9, Amount: 6},
+		{From: 1, To: 2, Amount: 6},
+	} {
+		events[index].Transfer = transfer
+	}
+	events[3].Status, events[5].EscrowAccount = pollardv1.Status_STATUS_REJECTED, new(uint64(9))
+	session, _ := sinktest.OpenSession(t, server.NewDestination(t))
+	sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction(events...)))
+	for account, expected := range map[int][]string{1: {"2 -3", "3 -4", "9 -6"}, 2: {"1 3", "1 6"}, 9: {"1 6", "2 -6"}} {
+		actual := server.QueryTexts(t, `SELECT counterparty || ' ' || amount FROM pollard_entries($1) ORDER BY position, counterparty`, account)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("account %d has the entries %q, expected %q", account, actual, expected)
+		}
+	}
+}
+
 func TestOpenEndsTheTransactionOfAPausedSink(t *testing.T) {
 	t.Parallel()
 	server := sinktest.StartPostgres(t)

@@ -68,6 +68,6 @@ LANGUAGE sql STABLE AS $$
         LATERAL (VALUES (coalesce(e.escrow_account, e.from_account), credit.payee, -credit.amount),
                         (credit.payee, e.from_account, credit.amount)) AS entry(owner, counterparty, amount)
     WHERE (e.from_account = account OR e.to_account = account OR e.credit_accounts @> ARRAY[account] OR e.escrow_account = account)
-        AND entry.owner = account AND e.status = 'final'
+        AND entry.owner = account AND entry.amount <> 0 AND e.status = 'final'
         AND e.kind IN ('transfer', 'split', 'capture', 'refund', 'overflow', 'release_overflow', 'return_overflow', 'escrow', 'return_escrow')
 $$;
