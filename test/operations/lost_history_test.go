@@ -68,6 +68,29 @@ func (l *loadedLedger) requireDecidedOutcomes(t *testing.T, lossTime time.Time) 
 			t.Fatalf("%s gives the status %d and %s", method, status, answer)
 		}
 	}
+	// A node repeats its forward to a leader that is slow to read the location. It must then withhold a temporary refusal, and the
+	// receipt is unknown. Each such transfer is sent again in a small batch, which must get an answer.
+	resendUnknown := func(transfers []*pollardv1.Transfer, receipts []*pollardv1.Receipt) {
+		t.Helper()
+		const batchSize = 32
+		isUnknown := func(receipt *pollardv1.Receipt) bool { return receipt.GetStatus() == pollardv1.Status_STATUS_UNKNOWN }
+		for start := 0; start < len(transfers); start += batchSize {
+			end := min(start+batchSize, len(transfers))
+			harness.WaitUntil(t, func() error {
+				if !slices.ContainsFunc(receipts[start:end], isUnknown) {
+					return nil
+				}
+				response := new(pollardv1.CreateTransfersResponse)
+				call("CreateTransfers", &pollardv1.CreateTransfersRequest{Transfers: transfers[start:end]}, response)
+				for index, receipt := range response.GetReceipts() {
+					if isUnknown(receipts[start+index]) {
+						receipts[start+index] = receipt
+					}
+				}
+				return fmt.Errorf("the resends %d to %d give %v, expected no unknown status", start, end-1, receipts[start:end])
+			})
+		}
+	}
 	var decided []harness.Payment
 	for payments := range slices.Chunk(l.ordered, block.MaxWeight) {
 		lookup, resend := new(pollardv1.GetTransfersRequest), new(pollardv1.CreateTransfersRequest)
@@ -79,6 +102,7 @@ func (l *loadedLedger) requireDecidedOutcomes(t *testing.T, lossTime time.Time) 
 		lookups, resends := new(pollardv1.GetTransfersResponse), new(pollardv1.CreateTransfersResponse)
 		call("GetTransfers", lookup, lookups)
 		call("CreateTransfers", resend, resends)
+		resendUnknown(resend.GetTransfers(), resends.GetReceipts())
 		for index, payment := range payments {
 			id, found, resent := payment.Receipt.ID, lookups.GetReceipts()[index], resends.GetReceipts()[index]
 			mayBeLost := id.Version() != 7 || !time.Unix(id.Time().UnixTime()).After(lossTime)
