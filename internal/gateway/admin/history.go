@@ -151,7 +151,7 @@ func relistExpiredHistory(ctx context.Context, config *wire.Config, cluster loca
 			return nil, err
 		}
 	}
-	relisted, err := head.RelistVerified(ctx, history, cluster.Generation)
+	relisted, err := head.RelistVerified(ctx, config, cluster.Generation)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", refusal, err)
 	}

@@ -165,9 +165,7 @@ func (h *Head) StartAfterLoss(ctx context.Context, history LostHistory) (*Head, 
 	next := &w.Next
 	next.Height, next.ChainHash, next.Owner = last.Height, last.ChainHash.String(), &generation
 	next.LostRanges = []LostRange{{First: 1, Last: last.Height}}
-	for _, loss := range history.ChainState.Config.GetBlockLosses() {
-		next.Substitutions = next.Substitutions.addRange(Substitution{block.ShardID(loss.GetShard()), block.Number(loss.GetFirstNumber()), block.Number(loss.GetLastNumber())})
-	}
+	next.Substitutions = ListSubstitutions(history.ChainState.Config)
 	next.Spans = []Span{{
 		First: 1, Last: last.Height, LastTime: last.Timestamp, IsLost: true,
 		End: ChainEnd{Record: base64.StdEncoding.EncodeToString(record), ParentHash: history.ParentHash},

@@ -36,7 +36,7 @@ const (
 var errNotConfigured = errors.New("the cluster has no history location")
 
 // Reader is a node's access to the location that the chain names. It reads small ranges through a bounded cache. It is
-// safe for concurrent use, and no goroutine outlives a call. All methods but SetConfig block.
+// safe for concurrent use, and no goroutine outlives a call. All methods but the setters block.
 type Reader struct {
 	open     func(location string) (objectstore.Store, error)
 	cache    *cache
@@ -50,6 +50,8 @@ type Reader struct {
 	head *Head
 	// rewindCount counts the falls of the verified manifest's number.
 	rewindCount int
+	// substitutions are the chain's, with which a chunk that no manifest lists must agree.
+	substitutions Substitutions
 }
 
 // NewReader returns a reader without a location. open must not block.
@@ -76,6 +78,19 @@ func (r *Reader) SetConfig(config *wire.HistoryConfig) {
 		r.rewindCount++
 	}
 	r.config = config
+}
+
+// SetSubstitutions takes a result of ListSubstitutions. It must precede the SetConfig of the same configuration.
+func (r *Reader) SetSubstitutions(substitutions Substitutions) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.substitutions = substitutions
+}
+
+func (r *Reader) getSubstitutions() Substitutions {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.substitutions
 }
 
 // OpenStore returns the store of the current location.
@@ -293,7 +308,7 @@ func (r *Reader) ReadUploadedBlock(ctx context.Context, height block.Height) (bl
 	// The upload cannot supersede a damaged manifest without the blocks of the replica that calls.
 	head, err := OpenBeforeDamage(ctx, objects)
 	if err == nil && height > head.Height {
-		head, err = head.findUnlistedBlock(ctx, height)
+		head, err = head.findUnlistedBlock(ctx, height, r.getSubstitutions())
 	}
 	if err != nil {
 		return block.Entry{}, nil, err

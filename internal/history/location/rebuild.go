@@ -24,7 +24,7 @@ func (r *Reader) RebuildManifest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if head, err = rebuildVerified(ctx, objects, config); err != nil {
+	if head, err = rebuildVerified(ctx, objects, config, r.getSubstitutions()); err != nil {
 		return err
 	}
 	r.mutex.Lock()
@@ -36,7 +36,7 @@ func (r *Reader) RebuildManifest(ctx context.Context) error {
 }
 
 // rebuildVerified returns a head of the verified height of history. It is only for reading blocks.
-func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig) (*Head, error) {
+func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, substitutions Substitutions) (*Head, error) {
 	number, height := history.GetVerifiedManifest(), block.Height(history.GetVerifiedHeight())
 	head, err := OpenManifest(ctx, objects, number)
 	for count := uint64(1); errors.Is(err, ErrDamaged) && count < number && count <= maxDamagedManifests; count++ {
@@ -49,7 +49,7 @@ func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wi
 		err = head.checkHistory(ctx, history)
 	} else {
 		var chunks []Span
-		chunks, err = head.findUnlistedChunks(ctx, history)
+		chunks, err = head.findUnlistedChunks(ctx, history, substitutions)
 		head.Spans, head.ChainHash = slices.Concat(head.Spans, chunks), history.GetVerifiedChainHash()
 	}
 	if err != nil {
@@ -60,15 +60,16 @@ func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wi
 }
 
 // RelistVerified is for a location that has lost its last manifests, but not the objects that they listed. It writes the next
-// manifest, with the verified blocks and snapshot of history. The error wraps ErrDamaged if the location lacks those.
-func (h *Head) RelistVerified(ctx context.Context, history *wire.HistoryConfig, generation block.Generation) (*Head, error) {
+// manifest, with the verified blocks and snapshot of config. The error wraps ErrDamaged if the location lacks those.
+func (h *Head) RelistVerified(ctx context.Context, config *wire.Config, generation block.Generation) (*Head, error) {
+	history := config.GetHistory()
 	if _, err := h.ReadSnapshot(ctx, history.GetSnapshot().GetName()); err != nil {
 		return nil, err
 	}
 	var chunks []Span
 	var err error
 	if uint64(h.Height) < history.GetVerifiedHeight() {
-		if chunks, err = h.findUnlistedChunks(ctx, history); err != nil {
+		if chunks, err = h.findUnlistedChunks(ctx, history, ListSubstitutions(config)); err != nil {
 			return nil, err
 		}
 	}
@@ -93,24 +94,25 @@ func (h *Head) RelistVerified(ctx context.Context, history *wire.HistoryConfig, 
 }
 
 // findUnlistedChunks returns the chunks that lead from h to the verified chain hash of history.
-func (h *Head) findUnlistedChunks(ctx context.Context, history *wire.HistoryConfig) ([]Span, error) {
+func (h *Head) findUnlistedChunks(ctx context.Context, history *wire.HistoryConfig, substitutions Substitutions) ([]Span, error) {
 	hash, err := parseHash(h.ChainHash)
 	if err != nil {
 		return nil, err
 	}
-	search := chunkSearch{history: history, lister: heightLister{objects: h.objects, group: "blocks"}, isVisited: map[block.Hash]bool{}}
+	search := chunkSearch{history: history, substitutions: substitutions, lister: heightLister{objects: h.objects, group: "blocks"}, isVisited: map[block.Hash]bool{}}
 	return search.findChunks(ctx, chainTip{height: h.Height, hash: hash})
 }
 
 // findUnlistedBlock returns a head that is only for reading height, which is above h.Height. Its chunk may be of another history.
-func (h *Head) findUnlistedBlock(ctx context.Context, height block.Height) (*Head, error) {
+func (h *Head) findUnlistedBlock(ctx context.Context, height block.Height, substitutions Substitutions) (*Head, error) {
 	lister := heightLister{objects: h.objects, group: "blocks"}
 	listed, err := lister.listObjects(ctx, h.Height+1, height)
 	if err != nil {
 		return nil, err
 	}
 	for _, object := range slices.Backward(listed) {
-		if chunk, _, _, err := readUnlistedChunk(ctx, h.objects, object); err == nil && chunk.Last >= height {
+		chunk, blocks, _, err := readUnlistedChunk(ctx, h.objects, object)
+		if err == nil && chunk.Last >= height && substitutions.countMatchingBlocks(blocks[height-chunk.First:][:1]) == 1 {
 			return &Head{Manifest: Manifest{Number: h.Number, Height: chunk.Last, Spans: []Span{chunk}}, objects: h.objects}, nil
 		} else if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
@@ -121,8 +123,9 @@ func (h *Head) findUnlistedBlock(ctx context.Context, height block.Height) (*Hea
 
 // chunkSearch is a depth-first search for the chunks that lead to the verified chain hash. Several chunks can start at one height.
 type chunkSearch struct {
-	history *wire.HistoryConfig
-	lister  heightLister
+	history       *wire.HistoryConfig
+	substitutions Substitutions
+	lister        heightLister
 	// isVisited has the chain hashes from which the search has continued.
 	isVisited map[block.Hash]bool
 }
@@ -156,7 +159,8 @@ func (s *chunkSearch) findChunks(ctx context.Context, tip chainTip) ([]Span, err
 	return nil, notFoundErr
 }
 
-// readChunk returns the span of object, and the tip after it. The error wraps ErrDamaged unless its entries extend tip.
+// readChunk returns the span of object, and the tip after it. The error wraps ErrDamaged unless its entries extend tip, and
+// it has exactly the chain's substitutes.
 func (s *chunkSearch) readChunk(ctx context.Context, object listedObject, tip chainTip) (Span, chainTip, error) {
 	chunk, blocks, _, err := readUnlistedChunk(ctx, s.lister.objects, object)
 	for _, raw := range blocks {
@@ -167,6 +171,9 @@ func (s *chunkSearch) readChunk(ctx context.Context, object listedObject, tip ch
 		if err != nil {
 			return chunk, tip, newDamageError(s.lister.objects, object.name, "%v", err)
 		}
+	}
+	if count := s.substitutions.countMatchingBlocks(blocks); count < len(blocks) {
+		return chunk, tip, newDamageError(s.lister.objects, object.name, "it disagrees with the chain on whether the block at height %d is lost", chunk.First+block.Height(count))
 	}
 	return chunk, tip, err
 }

@@ -82,7 +82,7 @@ func TestRelistedChunksHaveTheirOriginalSpans(t *testing.T) {
 	for _, name := range objects.ListNames("manifests/numbered/")[1:] {
 		objects.DeleteObject(name)
 	}
-	relisted, err := openHead(t, objects).RelistVerified(t.Context(), config.History, 0)
+	relisted, err := openHead(t, objects).RelistVerified(t.Context(), config, 0)
 	requireNoError(t, err)
 	if !slices.Equal(relisted.Spans, verified.Spans) {
 		t.Errorf("the spans are %+v, expected %+v", relisted.Spans, verified.Spans)

@@ -5,6 +5,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // A substitute has the hash of the body that it replaces, so the hash chain accepts both. A chunk that no manifest lists may have the
@@ -18,6 +19,14 @@ type Substitution struct {
 
 // Substitutions is shared between manifests, and never modified.
 type Substitutions []Substitution
+
+// ListSubstitutions returns those that the chain records in config.
+func ListSubstitutions(config *wire.Config) (listed Substitutions) {
+	for _, loss := range config.GetBlockLosses() {
+		listed = listed.addRange(Substitution{block.ShardID(loss.GetShard()), block.Number(loss.GetFirstNumber()), block.Number(loss.GetLastNumber())})
+	}
+	return listed
+}
 
 // addRange returns a copy that has added. It extends an element with the same first block.
 func (s Substitutions) addRange(added Substitution) Substitutions {

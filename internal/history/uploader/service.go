@@ -135,6 +135,7 @@ func (s *Service) GetStatus() Status { return *s.status.Load() }
 
 // SetConfig must be called with each new configuration of the chain.
 func (s *Service) SetConfig(config *wire.Config) {
+	s.Reader.SetSubstitutions(location.ListSubstitutions(config))
 	s.Reader.SetConfig(config.GetHistory())
 	if config.GetHistory() == nil {
 		return
