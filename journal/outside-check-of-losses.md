@@ -23,7 +23,22 @@ that the reading had suggested. Random damage and kills found only the last row.
 | Take the losses from the orderers' state | That may be damaged or precede the loss, and `--without-cluster` has no other |
 | **List the substituted ranges in the manifest** | Chosen. The writer adds them as it replays, and a repair takes only the prefix of an unlisted chunk that agrees |
 
-The list does not tell two attempts at a recovery apart that start at the same block of a shard, and `rebuild.go` does not use it. To matter, either needs an interrupted recovery and then damage at those heights. Neither was reproduced.
+The list does not tell two attempts at a recovery apart that start at the same block of a shard. To matter, that needs an interrupted recovery, a second one with other lost shards, and then damage at those heights. It was not reproduced.
+
+The search for the chunks of damaged manifests had the repair's fault too: it took the first chunk that continued the hash chain. Cold reads then got a substitute of an interrupted recovery for a proven
+block, or the reverse, and a new manifest could list it. That search runs on a node, so it now compares each chunk with the losses in the chain's configuration.
+
+## A unique reference whose reservation is lost
+
+The reservation is on the shard of the reference's hash, and the account on any. After the loss of the former, `FindAccounts` called the reference free, and a creation with another placement made a second account.
+
+| Option | Verdict |
+| --- | --- |
+| The operator repeats each creation with its placement | The first rule. It races with the backends once the shard is reopened, and needs their records |
+| The recovery rebuilds the reservations from the other shards' blocks | A new rule for substitutes, and a creation can be ordered long after its reservation |
+| **A free reference of a shard that has ever lost blocks is searched on every shard** | Chosen. The creation's ID derives from the reference, so that is one more round of reads, and nothing is written |
+
+Those references then need every shard to answer, for good. A reservation whose account is lost was never a problem: the next creation makes a new account on that shard.
 
 ## What held
 

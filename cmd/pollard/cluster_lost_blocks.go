@@ -95,6 +95,7 @@ func reportLosses(command *cobra.Command, caller *recoveryCaller, losses []*poll
 		}
 		lines = append(lines, fmt.Sprintf("Shard %d has lost its internal operations in blocks %d to %d. %s lists %d debits, %d new debts, %d lost accounts and %d closed ones.",
 			report.Shard, report.FirstNumber, report.LastNumber, name, len(report.Debits), len(report.NewDebts), len(report.LostAccounts), len(report.ClosedAccounts)),
+			"A linked group in those blocks may be partly kept: look for each member's ID among the debits, whatever a resend answers.",
 			fmt.Sprintf("Repeat its freezes, limits, codes, voids and cancellations from height %d on, and then run 'pollard cluster reopen-shard %d'.", report.FirstHeight, report.Shard))
 	}
 	if len(losses) == 0 {

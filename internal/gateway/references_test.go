@@ -96,3 +96,28 @@ func TestReservationThatIsOrderedAfterTheUpgradeChangesNoBinding(t *testing.T) {
 		requireAccounts(4, 4, 8, 8, 12, 16, 24, 24)
 	})
 }
+
+func TestAccountKeepsItsReferenceAfterTheLossOfTheReservation(t *testing.T) {
+	const lostShard, accountShard, account = 0, 2, 14
+	text, node := findReference("\u00e9", lostShard, 1), newReservingNode(nil)
+	creation := block.Operation{Kind: block.KindCreateAccount, ID: reference.DeriveUniqueID(text), Reference: text, Details: &block.Details{Shard: accountShard}}
+	creation.Details.Resolved.Account = account
+	node.records.Store(backend.ShardKey{Key: creation.Key(), Shard: accountShard}, creation.AppendEncoding(nil))
+	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+		if operation.Key() != creation.Key() || operation.Details.Shard != accountShard {
+			t.Errorf("the node received %+v for shard %d, expected only the earlier creation", operation, operation.Details.Shard)
+		}
+		return nil
+	}
+	configure := func(config *wire.Config) { config.BlockLosses = []*wire.BlockLoss{{Shard: lostShard}} }
+	runConfiguredCall(t, node, configure, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+		forms := reference.ListForms(text)
+		requireNamedAccounts(ctx, t, ledger, append(forms, findReference("free", lostShard)), account, account, 0)
+		requireLoad(ctx, t, service, &pollardv1.AccountReference{Reference: text, Account: 4}, false, account)
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{
+			{Reference: forms[1], Unique: true, Placement: &pollardv1.NewAccount_Shard{Shard: 1}},
+		}})
+		requireNoError(t, err)
+		requireOutcomes(t, response.GetReceipts(), "FINAL")
+	})
+}

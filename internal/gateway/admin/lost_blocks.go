@@ -137,7 +137,7 @@ func listOpenLosses(config *wire.Config) (losses []*pollardv1.BlockLoss) {
 func (s *Service) ReopenShard(ctx context.Context, request *pollardv1.ReopenShardRequest) (*pollardv1.ChangeResponse, error) {
 	shard := request.GetShard()
 	return s.changeTarget(ctx, blockLossesTarget, fmt.Sprint("reopen shard ", shard), func(config *wire.Config) error {
-		if !slices.ContainsFunc(config.GetBlockLosses(), func(loss *wire.BlockLoss) bool { return loss.GetShard() == shard }) {
+		if !chain.HasLostBlocks(config, block.ShardID(shard)) {
 			return connect.Errorf(connect.CodeFailedPrecondition, "shard %d has lost no block, so it is not suspended", shard)
 		}
 		config.SuspendedShards = removeElement(config.GetSuspendedShards(), shard)

@@ -3,6 +3,7 @@
 package references
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 // Directory reads and creates unique references. It is safe for concurrent use.
@@ -32,6 +34,7 @@ func (d *Directory) getRules() *reference.Ledger {
 	rules := &reference.Ledger{
 		ShardCount: d.ledger.ShardCount, Table: d.ledger.Imported,
 		FirstVersion4Height: block.Height(d.ledger.Chain.View().Config.GetFirstVersion4Height()),
+		HasLostBlocks:       func(shard block.ShardID) bool { return chain.HasLostBlocks(d.ledger.Chain.View().Config, shard) },
 	}
 	if d.hasImport() {
 		for _, shard := range d.ledger.Node.Genesis().GetShards() {
@@ -194,13 +197,19 @@ func (d *Directory) runReads(ctx context.Context, height block.Height, steps []r
 	if steps[0].Kind == reference.StepReadAccount {
 		return d.readAccounts(ctx, height, steps)
 	}
-	keys, results := make([]backend.ShardKey, len(steps)), make([]reference.Result, len(steps))
-	for index, step := range steps {
-		keys[index] = backend.ShardKey{Key: block.Key{ID: step.ID}, Shard: step.Shard}
+	shardCount := 1
+	if steps[0].Kind == reference.StepSearchShards {
+		shardCount = d.ledger.ShardCount
+	}
+	keys, results := make([]backend.ShardKey, 0, len(steps)*shardCount), make([]reference.Result, len(steps))
+	for _, step := range steps {
+		for offset := range block.ShardID(shardCount) {
+			keys = append(keys, backend.ShardKey{Key: block.Key{ID: step.ID}, Shard: step.Shard + offset})
+		}
 	}
 	recorded, err := d.ledger.ReadOperations(ctx, height, keys)
 	for index := range results {
-		results[index] = reference.Result{Err: err, Height: height, Recorded: recorded[index]}
+		results[index] = reference.Result{Err: err, Height: height, Recorded: cmp.Or(recorded[index*shardCount:][:shardCount]...)}
 	}
 	return results
 }

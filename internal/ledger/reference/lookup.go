@@ -16,6 +16,8 @@ const (
 	lookupReadingForm
 	// lookupDatingReservation reads that reservation again below the first height of cluster version 4.
 	lookupDatingReservation
+	// lookupSearchingCreation searches every shard for the creation of forms[0], whose reservation may have been in a lost block.
+	lookupSearchingCreation
 	// lookupReadingCreation reads the creation that Binding names.
 	lookupReadingCreation
 )
@@ -36,6 +38,7 @@ type Lookup struct {
 	table         ImportTable
 	readsCreation bool
 	state         lookupState
+	reference     string
 	// forms has the spellings that are not known to be free.
 	forms       []string
 	lateBinding Binding
@@ -49,7 +52,7 @@ func (l *Ledger) NewAccountLookup(reference string) *Lookup {
 }
 
 func (l *Ledger) newLookup(reference string, table ImportTable, readsCreation bool) *Lookup {
-	lookup := &Lookup{ledger: l, table: table, readsCreation: readsCreation, forms: ListForms(reference)}
+	lookup := &Lookup{ledger: l, table: table, readsCreation: readsCreation, reference: reference, forms: ListForms(reference)}
 	lookup.startForm()
 	return lookup
 }
@@ -59,6 +62,8 @@ func (l *Lookup) GetStep() Step {
 	switch l.state {
 	case lookupEnded:
 		return Step{}
+	case lookupSearchingCreation:
+		return Step{Kind: StepSearchShards, ID: DeriveUniqueID(l.forms[0])}
 	case lookupReadingCreation:
 		return Step{Kind: StepReadOperation, Shard: l.Binding.Shard, ID: l.Binding.getCreationID()}
 	}
@@ -77,6 +82,8 @@ func (l *Lookup) HandleResult(result Result) {
 		l.fail(result.Err)
 	case l.state == lookupReadingForm:
 		l.handleReservation(newBinding(result.Recorded))
+	case l.state == lookupSearchingCreation:
+		l.handleSearch(result.Recorded)
 	case l.state == lookupDatingReservation && result.Recorded != nil:
 		l.setBinding(l.Binding)
 	case l.state == lookupDatingReservation:
@@ -109,10 +116,25 @@ func (l *Lookup) handleReservation(binding Binding) {
 
 func (l *Lookup) skipForm() {
 	l.forms = l.forms[1:]
-	if len(l.forms) == 0 {
-		l.setBinding(l.lateBinding)
-	} else {
+	switch {
+	case len(l.forms) > 0:
 		l.startForm()
+	case !l.lateBinding.IsReserved && l.ledger.HasLostBlocks(NewReservation(l.reference, 0, 0, l.ledger.ShardCount).Details.Shard):
+		l.state, l.forms = lookupSearchingCreation, ListForms(l.reference)
+	default:
+		l.setBinding(l.lateBinding)
+	}
+}
+
+// handleSearch lets a creation stand for its lost reservation.
+func (l *Lookup) handleSearch(creation *block.Operation) {
+	switch {
+	case creation != nil && creation.Kind == block.KindCreateAccount && creation.Reference == l.forms[0]:
+		l.setBinding(Binding{IsReserved: true, Reference: creation.Reference, Shard: creation.GetDetails().Shard, UsesUniqueID: true})
+	case len(l.forms) > 1:
+		l.forms = l.forms[1:]
+	default:
+		l.setBinding(Binding{})
 	}
 }
 

@@ -19,6 +19,8 @@ type Ledger struct {
 	ImportedCounts []uint64
 	// FirstVersion4Height is 0 if the chain has no activation of cluster version 4.
 	FirstVersion4Height block.Height
+	// HasLostBlocks reports whether the chain has discarded blocks of a shard. It is called after a read of that shard.
+	HasLostBlocks func(block.ShardID) bool
 }
 
 // IsImported reports whether account, which may be 0, is one of an imported genesis.
@@ -36,6 +38,8 @@ const (
 	StepReadOperation
 	// StepReadEarlierOperation reads it at exactly Height, which is the same for all machines of a Ledger.
 	StepReadEarlierOperation
+	// StepSearchShards is StepReadOperation on every shard, and has Shard 0. Its result is that of the first shard that has the ID.
+	StepSearchShards
 	// StepReadAccount reads Account at Height or above.
 	StepReadAccount
 	// StepReserve and StepCreate submit Operation, and wait until it is final.

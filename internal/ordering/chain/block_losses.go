@@ -34,6 +34,11 @@ func IsSuspended(config *wire.Config, shard block.ShardID) bool {
 	return slices.Contains(config.GetSuspendedShards(), uint32(shard))
 }
 
+// HasLostBlocks reports whether any block of the shard has a substitute.
+func HasLostBlocks(config *wire.Config, shard block.ShardID) bool {
+	return slices.ContainsFunc(config.GetBlockLosses(), func(loss *wire.BlockLoss) bool { return loss.GetShard() == uint32(shard) })
+}
+
 // IsLostBlock reports whether the block has a substitute.
 func IsLostBlock(config *wire.Config, shard block.ShardID, number block.Number) bool {
 	return slices.ContainsFunc(config.GetBlockLosses(), func(loss *wire.BlockLoss) bool {
