@@ -9,10 +9,14 @@ the load, and TCP's send buffers were limited to 1 MiB, so that the backlog took
 
 | Code | Worst second of the loss, ms | Of the return | What the logs show then |
 | --- | --- | --- | --- |
-| Before | 1,225 | 1,559 | The node in **c** counted as slow, and three of its shards moved to b and back |
+| Before, twice | 1,225; 1,231 | 1,559; 1,055 | The node in **c** counted as slow, and three or one of its shards moved to b and back |
 | No shard returns to a node that catches up (first form) | 1,384 | 1,598 | The same |
+| The final form of that, and the warm standby | 1,483 | 1,229 | The node in c counted as slow |
+| The same with the padding below, twice | 1,316; 1,294 | 996; 929 | Only a's shards moved |
 
-**Our guess was wrong, at least at this scale.** We had blamed shards that return to a node which still replays its other replicas. The bad seconds came before any shard had returned. The whole target's
+The host's load varied between the runs, and a normal second had 620 to 900 ms.
+
+**Our guess was wrong, at least at this scale.** We had blamed shards that return to a node which still replays its other replicas. In three of those four runs the worst second came before any shard had returned. The whole target's
 logs have the same sign, which we had passed over: four nodes in c counted as slow a second after the ordering leader's return.
 
 A build that logged each move of a stream showed why. The only orderer of c lagged for a moment, so its node streamed from another region. That connection had never carried data, since
@@ -41,6 +45,9 @@ The status now has its own flag, which delays only a return.
 
 Shards already return one at a time, since a node builds one large tree at a time. That, and the 5 s, probably explain the 19 to 21 s until nodes led again after a loss of power. It delays no payment.
 A shard that has lost two replicas stops until one has opened its store, which [takes 3 to 6 s](state-first-copies.md#measurements) on faster cores and with cached files. That is unchanged.
+
+**Open.** In these rigs a single orderer falls about 200 ms behind every 5 to 20 s without any fault, and that second's p99 rises by as much. Its loop does not stall. We did not separate its disk from
+TCP, whose counters showed a few loss probes and closed windows.
 
 ## A killed node
 

@@ -108,6 +108,8 @@ The longest queue before that link rose from 23 to 75 ms, and before one of 13 M
 large and small chunks on a link that had become slow, and a trial of larger chunks on a slow link queued 290 ms.
 
 We first built only the second and third rows, and real processes showed no gain: 65 against 70 MB/s. A log of each chunk had no late one, but chunks of 1 MB, which led to the fixed time.
+With all changes, `BenchmarkRegions` emptied a node of 8 replicas of 15.6 million accounts, 60 and 70 ms from its two sources, at 20,000 payments a second with sleeping provers and lowered thresholds, on 7 cores of a busy host.
+In two alternating pairs the last state was installed **21 and 21 s** after the start, against 27 and 35 s. The worst second's p99 until then was 660 and 693 ms, against 635 and 649, and about 620 before the fault.
 A copy now also comes from the nearest source that has room, and no history starts while the node opens or replays a store. Neither was measured.
 
 **Restart.** In the first run a killed node served after 3.3 s with 5.6 million payments and credits to replay on each shard, and after 4.6 s with 12.5 million. Both include about 1.2 s for the genesis, and the node shared the four cores with the whole cluster.

@@ -30,3 +30,21 @@ The price is that a flood of small calls keeps three times as much as before.
 **The old allowance was closer than it looked on paper.** The usual rate grows fast enough that a node with 1.5 times the mean load passed every variant of the step. One with twice the mean, after the loss of a third, was refused.
 
 **Tests.** `TestNationalStepIsAdmittedBesideAnotherToken` and `TestShareOfTheProversAdmitsABacklogWithoutAnOrderedRate`.
+
+## The step's latency
+
+On [separate machines](national-peak.md) the step cost 10 s of high latency, and refusals through the most distant region. `BenchmarkRegions` now raises its load tenfold twice, each time with new generators. Only the
+first step finds the servers' heaps and connections cold, so the two separate those from a generator's start.
+
+It ran with one node in each region, 8 shards, 64 million accounts, calls that went whole to one node, two reads for each payment and **sleeping provers**. The larger runs had an idle machine of 32 cores, more load on each
+node than the target, and orderers that relayed from 1 MB/s on. Each figure is the worst region's p99, and a normal second had about 620 ms.
+
+| Payments a second | First two seconds of the first step, ms | Of the second | Refusals |
+| --- | --- | --- | --- |
+| 45,000, with the kernel settings for regions; without them | 649; 686 | 654; 625 | 0 |
+| 150,000, three runs before [the padding of streams](returning-nodes.md) | 638; 728; 619 | 611; 761; 724 | 0 |
+| 150,000, three runs with it | 628; 776; 714 | 639; 648; 645 | 0 |
+
+**So the step itself costs nothing here**, and neither cold connections, the heap, the shedder nor the generators' start explain the miss. Nothing was changed for it. The worst second, 1,655 ms, came in the middle of a step, in a run from
+which the host withheld 179 s of CPU time. One run without the padding also showed the node in c counting as slow without a fault. That would fit refusals in the most distant region alone, but is a guess.
+The rig lacks real provers, 64 shards and a log of 37 MB/s.
