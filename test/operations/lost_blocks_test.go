@@ -148,6 +148,13 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	harness.RequireNoError(t, err)
 	created, err := ledger.CreateAccount(t.Context(), client.NewAccount{Neighbor: funder})
 	harness.RequireNoError(t, err)
+	// Shard 0 has the reservations of some of these, and shard 1 every account.
+	var uniqueAccounts []client.NewAccount
+	for index := range 8 {
+		uniqueAccounts = append(uniqueAccounts, client.NewAccount{Reference: fmt.Sprint("customer-", index), Unique: true, Neighbor: remotePayer})
+	}
+	uniqueReceipts, err := ledger.CreateAccounts(t.Context(), uniqueAccounts)
+	harness.RequireNoError(t, err)
 	harness.RequireFinal(t, ledger, client.Transfer{From: remotePayer, To: created.Account, Amount: 3})
 	load.WaitForProgress(t)
 	topic := sinktest.StartKafka(t)
@@ -202,6 +209,15 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 	if next, err := ledger.CreateAccount(t.Context(), client.NewAccount{Neighbor: funder}); err != nil || next.Account <= created.Account {
 		t.Errorf("the next account has %s with error %v, expected an ID above %d", next, err, created.Account)
 	}
+	for index, request := range uniqueAccounts {
+		request.Neighbor = funder
+		ids, findErr := ledger.FindAccounts(t.Context(), request.Reference)
+		repeated, err := ledger.CreateAccount(t.Context(), request)
+		harness.RequireNoError(t, errors.Join(findErr, err))
+		if expected := uniqueReceipts[index].Account; ids[0] != expected || repeated.Account != expected {
+			t.Errorf("%s names account %d, and its creation returns %d, expected %d", request.Reference, ids[0], repeated.Account, expected)
+		}
+	}
 	if _, err := ledger.GetAccountsAt(t.Context(), created.Height, funder); err == nil || !strings.Contains(err.Error(), "lost") {
 		t.Errorf("a read at a lost height returns %v, expected a refusal", err)
 	}
@@ -240,7 +256,9 @@ func TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks(t *testing.T) {
 
 	// A disk with the original bodies turns up.
 	restored := &loadedLedger{Cluster: c}
-	restored.replaceCluster(t, append(restored.formatSourceFlags("orderer-1", lostNames[0]), "--from-data-dir", foundDisk, "--from", location)...)
+	// Shard 1 may have consumed the resent credits in a block that the location lacks.
+	sourceNames := []string{"orderer-1", "node-1", "node-2", "node-3", "node-4", "node-5", "node-6"}
+	restored.replaceCluster(t, append(restored.formatSourceFlags(sourceNames...), "--from-data-dir", foundDisk, "--from", location)...)
 	requireNetBalances(t, restored.NewClient(t), ids, changes)
 	harness.RequireFinal(t, restored.NewClient(t), client.Transfer{From: funder, To: remotePayee, Amount: 1})
 	restored.RunCommand(t, "audit").RequireSuccess(t)
