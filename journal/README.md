@@ -159,6 +159,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The CPU time and memory of a transfer](cost-of-a-transfer.md)
 - [The cost of a payment between processes](cost-between-processes.md)
 - [The cost of a payment inside a shard](cost-inside-a-shard.md)
+- [Where the remaining CPU time goes](remaining-cpu-cost.md)
 - [A leader and a standby share their store's accounts](shared-accounts.md)
 - [Balance reads below the tip](inbox-window.md)
 - [The cost of a cluster with little load](fixed-cost.md)

@@ -53,7 +53,7 @@ shared 20 saturated cores there.
 With sleeping provers, no leader changed in two runs of 12 s, and they gave 92,000 and 193,000 final a second. In the first, the two nodes that lead three shards fell to 19,000 and 12,000. In the second they kept 66,000 each, at 1.1 million attempts
 a second. The nodes used 11 of their 12 cores, so that load is at their limit, and the changes of leader probably came from the orderers' shared cores. `pollard bench` at twice the peak then had everything final, at a p99 of 596 ms.
 
-Not tried: admitting no payment from a socket whose queue is older than callers' timeouts, since that work is wasted. Half of the small rig's core went to such payments.
+Half of the small rig's core went to payments that their callers had already cancelled. [The last section](#refusing-payments-that-have-timed-out) removes that work.
 
 ## Above the peak
 
@@ -75,3 +75,42 @@ The goals are 60,000 final payments a second, refusals within 50 ms or flow cont
 With provers that sleep, which leaves the clients more cores, no leader changed. `pollard bench` then had all of 120,000/s final at a p99 of 596 ms, with resends. The last row gave 92,000/s and 193,000/s in two runs.
 
 `scripts/overload` measures batches: a node with one core finalized 202,000 of 600,000 offered a second, and its stream's excess waited 5 s at the caller.
+
+## Refusing payments that have timed out
+
+The rig has three nodes of one core, 8 shards, TLS and sleeping provers, on a busy host. A new minimal client sends each call to a random node and resends as above. It counts receipts, so a payment that
+became final without one is not counted. At four times these nodes' share of the peak they still answered 16,000 to 62,000 payments a second, against a required 15,000. At nearly seven times they collapsed.
+
+In the collapse, frames took only about a fifth of a core. Most of the rest went to the guaranteed 12,000 payments a second, all of which had timed out in the socket. That work kept the refusals from ever catching up.
+
+| Change, cumulative; one run each | Payments offered | Receipts a second, from the seventh second on | Attempts that the nodes read a second |
+| --- | --- | --- | --- |
+| Before | 100,000 | 2,000 to 15,000 | 1.0 to 1.5 million, and the client's writes blocked |
+| Operations lose their guaranteed rate during a backlog whose caller cancels most calls | 100,000 | 5,000 to 47,000 | 1.5 million: all |
+| The plain frames of a shed call skip the framer, which had 16 of the 38% that frames then took | 100,000 | 20,000 to 67,000 | All |
+| The same | 150,000 | 21,000 to 55,000 | 2.1 million: all |
+
+**Why cancellations.** A backlog alone does not say that work is wasted: callers without timeouts are held back by flow control, and still use every late receipt. A caller that resets most of its streams does say so.
+The backlog must last a second, so the input that has piled up during a pause refuses nothing. HTTP/1.1 has no such signal, and keeps the guaranteed rate.
+
+The whole load is 240,000 payments and 480,000 reads a second for 20 s, on three nodes of 4 cores with real proofs. The builds alternated on a machine of 32 cores whose host withheld much of the time, so the pairs are not comparable.
+
+| Build | Seconds that the host withheld, of about 700 | Receipts a second from the fifth second on: mean; worst second | Shards of 8 that changed their leader |
+| --- | --- | --- | --- |
+| Before | 13 | 93,000; 55,000 | 5 |
+| Before | 88 | 18,000; 0 | 5 |
+| Before | 191 | 1,000; 0 | 3 |
+| After | 62 | 50,000; 14,000 | 8 |
+| After | 63 | 62,000; 19,000 | 6 |
+| After | 177 | 50,000; 0 | 3 |
+
+A node's memory stayed between 1.8 and 2.8 GiB in all runs, and reads were shed first. **The goal is still missed.** The nodes no longer stay at zero, and they read 3 to 4.5 million attempts a second. But the mean is below 60,000 in two runs, leaders
+still change, and the build has no run on a quiet host. The best run of all is one without the change. We did not separate the stalls of the host from the nodes' own load as the cause of the elections.
+
+- **Latency cannot be normal after 2 s with these callers.** They resend for 5 s, so the load stays above the capacity for that long. The p99 was normal after 6 to 8 s, or not within the 8 s that we watched.
+- **Refusals still take over 50 ms.** Without resends, the small rig's p99 was 96 to 424 ms at four times its share. An overload is recognized only after 250 ms, and refusals wait for a core like all other work. We did not shorten
+  that time, since a stall at the ordinary peak would then refuse reads.
+- **Withholding credit or streams was not built.** The first section's reason holds: it moves the queue to the caller, where each call still times out.
+- **`TestKnownBugResendsCanOutpaceTheRefusals` stays.** It offers one core 600,000 new calls a second and resends each refusal 20 times. Delaying those refusals enough would take 5 million open streams within its 6 s, and a loop keeps one million.
+
+**A mistake** showed another cost. The client first called a method that does not exist. Connect builds a handler for each such call, on a goroutine and outside the shedder, and 10,000 a second with their resends saturated a core. That is not fixed.

@@ -17,7 +17,8 @@
 // refuses the new calls of the heaviest tokens, which are those that get at least half as much as any other. Reads go
 // first, at a wait of 8 ms in the socket or 3 ms for a core. Operations follow at 25 ms or 6 ms. A minimum rate of each is
 // still admitted. That can exceed what the cluster serves, so a busy node also times the calls that it has admitted, and
-// keeps only as many open as finish in time: see package congestion.
+// keeps only as many open as finish in time: see package congestion. The minimum rate of operations also falls while the
+// sockets hold a backlog of calls that their callers cancel.
 //
 // Beside another paying token, a token may submit twice its average rate plus an allowance (surge_limiter.go). The
 // allowance shrinks while goroutines wait for cores or blocks for provers, and otherwise grows, so a step in load that fits
