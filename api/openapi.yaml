@@ -2191,6 +2191,7 @@ components:
         LossEvent says that the events of one shard from first_height on have changed, because the operator has discarded lost blocks. A
          consumer that had read them before must remove what it has derived from them, and read them again.
          The event starts each replaced block and the shard's next one, and is always the first of its response.
+         In a replaced block, each kept credit of a split is a separate event with the split's id.
       properties:
         firstHeight:
           pattern: ^[0-9]+$
@@ -2576,7 +2577,7 @@ components:
              account_closed, linked_operation_failed, amount_missing, partly_lost.
              Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
              rate_limited.
-             STATUS_UNKNOWN has in_escrow for a linked transfer whose amount awaits its group.
+             STATUS_UNKNOWN has in_escrow for a linked transfer whose amount has gone into escrow. Its group may have ended since.
           title: reason
           type: string
         refundedAmount:
@@ -3677,7 +3678,8 @@ components:
         accounts:
           description: |-
             If either list has elements, an event is reported only if its payer, a payee or its new account
-             is one of accounts or is on one of shards. Each list has at most 8,192 elements.
+             is one of accounts or is on one of shards. A counterparty and the payee of a captured hold count too.
+             Each list has at most 8,192 elements.
           items:
             pattern: ^[0-9]+$
             type: string

@@ -467,7 +467,8 @@ type WatchTransfersRequest struct {
 	// Without a cursor, the first height to report. The default is the next height to be ordered.
 	FromHeight *uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3,oneof" json:"from_height,omitempty"`
 	// If either list has elements, an event is reported only if its payer, a payee or its new account
-	// is one of accounts or is on one of shards. Each list has at most 8,192 elements.
+	// is one of accounts or is on one of shards. A counterparty and the payee of a captured hold count too.
+	// Each list has at most 8,192 elements.
 	Accounts []uint64 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
 	Shards   []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// Also reports operations with STATUS_REJECTED.
@@ -774,6 +775,7 @@ func (x *TransferEvent) GetLoss() *LossEvent {
 // LossEvent says that the events of one shard from first_height on have changed, because the operator has discarded lost blocks. A
 // consumer that had read them before must remove what it has derived from them, and read them again.
 // The event starts each replaced block and the shard's next one, and is always the first of its response.
+// In a replaced block, each kept credit of a split is a separate event with the split's id.
 type LossEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
