@@ -119,3 +119,35 @@ The two borrowings used 355 core-hours.
 Since that run we have changed [the region's return](returning-nodes.md), the copy of states and the shedder's thresholds. One machine cannot say whether that helps here: its rig showed a costly return only with
 limited TCP buffers and a skewed load, refused nothing in a step, and has no room for eight states of 250 MB on each of 24 nodes. **At the whole target, is the step still refused, is a region's return still worse than its loss,
 and does an emptied node store new blocks of all its shards within 60 s?** These misses appeared only at this size, so the cluster is the same, and it runs once.
+
+## The whole target again, on 28b0b6d5
+
+**All 600 million payments became final, no answer was wrong, and the closing balances of 35 million accounts matched.** A proof had 216,690 iterations, and took 323 ms at the median and 451 at p99. The hosts were worse than in the
+second run: they withheld 1 to 54% of single nodes' time in the first 90 s, and in every 10 s outside the region's loss at least 36% of some node's or orderer's. This is one run.
+
+| Figure | Single calls | Before | Calls of 39 | Before | Goal |
+| --- | --- | --- | --- | --- | --- |
+| Final p50, ms | 685 | 727 | 1,017 | 945 | |
+| Final p99 of the whole run, faults included, ms | 1,289 | 1,147 | 2,152 | 2,024 | 900 |
+| The median second's p99, ms | 1,164 | About 970 | 1,334 | About 1,100 | |
+| Balance read p99, ms | 501 | 395 | 626 | 505 | 100 |
+| Refusals, all repaired by a resend | 510 | 3,601 | 130,827 | 375,383 | 0 |
+| Worst second in the 10 s after the step, s | 1.2 | 2.4 | 1.5 | 4.1 | |
+| After a node was cut off; after one was killed | 1.5; 1.2 | 1.1 | 1.6; 1.4 | 1.3 | 1.2 |
+| After the ordering leader was killed | 1.7 | 1.3 | 1.8 | 1.7 | 1.2 |
+| While the ordering leader's region was cut off for 60 s | 2.8 | 2.7 | 3.5 | 2.9 | 2 |
+| In the 90 s after its return | 1.4 | 3.1 | 2.5 | 3.3 | |
+| Worst second of the run, with no fault | 3.5 | | 3.9 | | |
+
+- **The step is no longer refused,** and costs no latency. 288 refusals came in the following 10 s.
+- **The return is now cheaper than the loss.** It still refused 64,000 batched payments as `unavailable`, and another 66,000 were refused as `overloaded` a minute later. We did not trace either.
+- **The loss is unchanged.** The orderers had a leader after 0.2 s, and all 24 new shard leaders led within 2 s, but the batches' p99 stayed above 2 s for 12 s. That is not traced.
+- **Quiet seconds are slower, although proofs were quicker.** The probable cause is the hosts. The median p99 of each 10 s follows the most starved machine's withheld time with a correlation of 0.6, and the run's worst second is when a node that leads
+  three shards lost 60% of its time. A node that is starved so is not treated as slow, and keeps its shards. Since the hosts differed, this run neither shows nor excludes a regression.
+
+**Our script spoiled the third part of the question.** It restarted the emptied node before the killed process had released its port, so that node stayed down for the last 140 s. The borrowing used 146 core-hours.
+
+### The emptied node, on a smaller cluster
+
+That question does not need the whole target. Local processes copied their states within 60 s even before the change, so they cannot answer it. One eighth on separate machines has the same eight states of 250 MB and the same load on each node:
+one node, prover and generator in each region, and five orderers, which is 80 cores. It is harder than the target, since only two nodes serve the copies, and they take half as much load again.
