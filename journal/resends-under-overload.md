@@ -113,4 +113,4 @@ still change, and the build has no run on a quiet host. The best run of all is o
 - **Withholding credit or streams was not built.** The first section's reason holds: it moves the queue to the caller, where each call still times out.
 - **`TestKnownBugResendsCanOutpaceTheRefusals` stays.** It offers one core 600,000 new calls a second and resends each refusal 20 times. Delaying those refusals enough would take 5 million open streams within its 6 s, and a loop keeps one million.
 
-**A mistake** showed another cost. The client first called a method that does not exist. Connect builds a handler for each such call, on a goroutine and outside the shedder, and 10,000 a second with their resends saturated a core. That is not fixed.
+**A mistake** showed another cost. The client first called a method that does not exist. Connect builds a handler for each such call, on a goroutine and outside the shedder, and 10,000 a second with their resends saturated a core. The pipeline now answers an unknown method of `LedgerService` by itself, with the same bytes. Its cost was not measured again.

@@ -3,9 +3,13 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
@@ -96,11 +100,23 @@ func (p *pipeline) reviewOpenCalls() {
 func (p *pipeline) StartCall(call *callserver.Call) {
 	methodPolicy := p.gateway.policies[call.Path]
 	request, isSupported := framing.ParseRequest(call.Header, call.ProtoMajor)
-	if call.Method == http.MethodPost && isSupported && methodPolicy != nil && methodPolicy.usesPipeline {
+	isCall := call.Method == http.MethodPost && isSupported
+	switch {
+	case isCall && methodPolicy != nil && methodPolicy.usesPipeline:
 		p.startUnaryCall(call, methodPolicy, &request, call.ContentLength)
-	} else {
+	case isCall && methodPolicy == nil && isPlainLedgerPath(call.Path):
+		// A newer client may send these at its full rate, and no admission covers the fallback's goroutines.
+		call.Respond(p.errors.BuildResponse(request.Protocol, connect.Errorf(connect.CodeUnimplemented, "procedure %q not registered", call.Path)))
+	default:
 		call.ServeHTTP(p.fallback)
 	}
+}
+
+// isPlainLedgerPath reports whether path is below LedgerService, and has no query, escape or further segment that only net/http resolves.
+func isPlainLedgerPath(path string) bool {
+	const maxMethodBytes = 100
+	method, hasPrefix := strings.CutPrefix(path, "/"+pollardv1connect.LedgerServiceName+"/")
+	return hasPrefix && len(method) <= maxMethodBytes && !strings.ContainsAny(method, "?%/.#")
 }
 
 // FinishBatch implements callserver.Handler. The node batches the submissions and reads of all loops by itself.

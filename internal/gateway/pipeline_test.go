@@ -77,6 +77,16 @@ func encodeBody(t testing.TB, contentType string, message proto.Message) []byte 
 	return body
 }
 
+func TestKnownMethodWithAQueryOrAnEscapeIsServed(t *testing.T) {
+	c := newComparison(t)
+	header := http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer read"}}
+	for _, method := range []string{"GetRouting?trace=1", "Get%52outing"} {
+		if text, _ := c.compareResponses(t, c.h2c, method, header, []byte("{}")); !strings.HasPrefix(text, "200 ") {
+			t.Errorf("%s has the response %.200s, expected status 200", method, text)
+		}
+	}
+}
+
 func TestPipelineAnswersAsConnectDoes(t *testing.T) {
 	c := newComparison(t)
 	payment := &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1, 0)}
@@ -98,6 +108,7 @@ func TestPipelineAnswersAsConnectDoes(t *testing.T) {
 			{"read", "GetAccounts", &pollardv1.GetAccountsRequest{Ids: []uint64{1}, Height: new(uint64(testHeight + 1))}},
 			{"read", "FindAccounts", &pollardv1.FindAccountsRequest{References: []string{strings.Repeat("é%\n", 100)}}},
 			{"read", "GetRouting", new(pollardv1.GetRoutingRequest)},
+			{"read", "CreateMoney", payment},
 		} {
 			header := http.Header{"Content-Type": {contentType}, "Authorization": {"Bearer " + test.token}, "Connect-Timeout-Ms": {"60000"}, "Grpc-Timeout": {"1M"}}
 			if text, isOwn := c.compareResponses(t, c.h2c, test.method, header, encodeBody(t, contentType, test.request)); !isOwn {
