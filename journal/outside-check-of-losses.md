@@ -23,7 +23,14 @@ that the reading had suggested. Random damage and kills found only the last row.
 | Take the losses from the orderers' state | That may be damaged or precede the loss, and `--without-cluster` has no other |
 | **List the substituted ranges in the manifest** | Chosen. The writer adds them as it replays, and a repair takes only the prefix of an unlisted chunk that agrees |
 
-The list does not tell two attempts at a recovery apart that start at the same block of a shard. To matter, that needs an interrupted recovery, a second one with other lost shards, and then damage at those heights. It was not reproduced.
+At first the list did not tell two attempts at a recovery apart that start at the same block of a shard. An interrupted attempt, a second one with other lost shards, and damage at those heights then gave
+the first attempt's substitutes, which keep other payments. Two unit tests reproduced that with constructed chunks.
+
+| Option | Verdict |
+| --- | --- |
+| Accept only a chunk that has the loss's last substitute, with the recorded root | No change of a format, but the intact chunks of any loss above one chunk (4 MiB) would count as lost |
+| Delete the chunks of earlier attempts | A copy of the location or a bucket with retention keeps them |
+| **A hash of all shards' lost ranges in each substitute, the manifest and the chain's record** | Chosen. Up to 10 bytes for each substitute. Attempts with the same ranges build the same substitutes |
 
 The search for the chunks of damaged manifests had the repair's fault too: it took the first chunk that continued the hash chain. Cold reads then got a substitute of an interrupted recovery for a proven
 block, or the reverse, and a new manifest could list it. That search runs on a node, so it now compares each chunk with the losses in the chain's configuration.

@@ -14,6 +14,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/history/substitution"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -116,6 +117,11 @@ func (s *simulation) recordEra() {
 			s.failf("read the location: %v", err)
 		} else if body := raw.GetBody(); block.IsSubstitute(body) {
 			era.substitutes[block.HashBody(body)], era.lastLostHeight = body, height
+		}
+	}
+	for _, recorded := range location.ListSubstitutions(s.config) {
+		if recorded.PlanHash == 0 || !slices.Contains(head.Substitutions, recorded) {
+			s.failf("the chain records %+v, expected one of the manifest's %+v with a PlanHash", recorded, head.Substitutions)
 		}
 	}
 	s.endedEras = append(s.endedEras, era)

@@ -181,7 +181,7 @@ func (w *Writer) replayBlocks(blocks []*pollardv1.RawBlock) (weight uint64, _ er
 			return 0, fmt.Errorf("block at height %d: %w", height, err)
 		}
 		if substitute := decoded.Body.Substitute; substitute != nil {
-			w.Next.Substitutions = w.Next.Substitutions.addRange(Substitution{decoded.Body.Shard, substitute.FirstNumber, decoded.Body.Number})
+			w.Next.Substitutions = w.Next.Substitutions.addRange(Substitution{decoded.Body.Shard, substitute.FirstNumber, decoded.Body.Number, substitute.PlanHash})
 		}
 		weight += uint64(decoded.Entry.Header.Weight)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
+	"maps"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -34,6 +36,15 @@ type lostShard struct {
 func (r *Recovery) isLost(header *block.Header) bool {
 	shard := r.shards[header.Shard]
 	return shard != nil && header.Number > shard.heldNumber
+}
+
+// computePlanHash returns block.Loss.PlanHash. It requires that every lost shard has been added.
+func (r *Recovery) computePlanHash() uint64 {
+	hash := fnv.New64a()
+	for _, shard := range slices.Sorted(maps.Keys(r.shards)) {
+		fmt.Fprintln(hash, shard, r.shards[shard].heldNumber, r.ordered.View.Shards[shard].Number)
+	}
+	return hash.Sum64()
 }
 
 // listShardEntries returns at least one of the shard's entries from first to last.
@@ -162,6 +173,7 @@ func (r *Recovery) buildSubstitute(shard *lostShard, lost *orderedBlock) (err er
 	if shard.loss.FirstNumber == 0 {
 		shard.loss = block.Loss{FirstNumber: header.Number, FirstHeight: r.firstHeight, FirstAssets: current.ListAssets()}
 	}
+	shard.loss.PlanHash = r.planHash
 	slices.SortFunc(outbox, func(a, b block.Segment) int { return cmp.Compare(a.Destination, b.Destination) })
 	input := state.LostBlock{Header: header, Loss: shard.loss, Assets: current.ListAssets().ApplyHeader(header)}
 	for _, segment := range outbox {

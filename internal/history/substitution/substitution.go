@@ -48,6 +48,8 @@ type Recovery struct {
 	shards map[block.ShardID]*lostShard
 	// firstHeight and lastHeight are those of the first and the last of those blocks.
 	firstHeight, lastHeight block.Height
+	// planHash is block.Loss.PlanHash.
+	planHash uint64
 	// outboxes has the surviving segments of each lost block, by its height.
 	outboxes    map[block.Height][]block.Segment
 	creditCount int
@@ -126,6 +128,7 @@ func (r *Recovery) Prepare(ctx context.Context, heldNumbers map[block.ShardID]bl
 	if len(r.shards) == 0 {
 		return nil
 	}
+	r.planHash = r.computePlanHash()
 	if err := r.collectOutboxes(ctx); err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type Loss struct {
 	FirstHeight Height
 	// FirstAssets has the shard's totals before FirstNumber.
 	FirstAssets ShardAssets
+	// PlanHash identifies the lost blocks of all shards in the same recovery, which determine the credits that survive.
+	PlanHash uint64
 }
 
 // Substitute is what a substitute has beyond the fields of a body.
@@ -123,7 +125,7 @@ func (s *Substitute) appendEncoding(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = append(append(append(append(buffer, substituteMarker), s.BodyHash[:]...), s.InboxHash[:]...), s.Root[:]...)
-	buffer = appendUvarints(codec.AppendString(buffer, string(s.Closures)), s.InboxCursor, uint64(s.FirstNumber), uint64(s.FirstHeight))
+	buffer = appendUvarints(codec.AppendString(buffer, string(s.Closures)), s.InboxCursor, uint64(s.FirstNumber), uint64(s.FirstHeight), s.PlanHash)
 	buffer = appendUvarints(s.Assets.AppendEncoding(s.FirstAssets.AppendEncoding(buffer)), uint64(len(s.DebtChanges)))
 	for _, change := range s.DebtChanges {
 		buffer = appendUvarints(buffer, uint64(change.Account), change.Before, change.After)
@@ -143,7 +145,7 @@ func readSubstitute(reader *codec.Reader, encoded []byte) *Substitute {
 	}
 	s.Closures = Closures(reader.ReadBytes("closure bytes", maxClosuresBytes))
 	s.InboxCursor, s.FirstNumber, s.FirstHeight = reader.ReadUvarint(), Number(reader.ReadUvarint()), Height(reader.ReadUvarint())
-	s.FirstAssets, s.Assets = ReadShardAssets(reader), ReadShardAssets(reader)
+	s.PlanHash, s.FirstAssets, s.Assets = reader.ReadUvarint(), ReadShardAssets(reader), ReadShardAssets(reader)
 	for range reader.ReadCount("debt change count", 2*MaxWeight) {
 		s.DebtChanges = append(s.DebtChanges, DebtChange{Account: AccountID(reader.ReadUvarint()), Before: reader.ReadUvarint(), After: reader.ReadUvarint()})
 	}

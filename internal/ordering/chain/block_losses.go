@@ -23,6 +23,7 @@ func RecordBlockLoss(config *wire.Config, last *block.Body) {
 	config.BlockLosses = append(slices.Clip(config.BlockLosses), &wire.BlockLoss{
 		Shard: uint32(last.Shard), FirstNumber: uint64(substitute.FirstNumber), LastNumber: uint64(last.Number), FirstHeight: uint64(substitute.FirstHeight),
 		StateRoot: substitute.Root[:], FirstAssets: substitute.FirstAssets.AppendEncoding(nil), Assets: substitute.Assets.AppendEncoding(nil),
+		PlanHash: substitute.PlanHash,
 	})
 	if !IsSuspended(config, last.Shard) {
 		config.SuspendedShards = append(slices.Clip(config.SuspendedShards), uint32(last.Shard))

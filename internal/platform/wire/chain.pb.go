@@ -602,8 +602,10 @@ type BlockLoss struct {
 	// The root after the last substitute.
 	StateRoot []byte `protobuf:"bytes,5,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
 	// The shard's totals before the first substitute and after the last one, as block.ReadShardAssets reads them.
-	FirstAssets   []byte `protobuf:"bytes,6,opt,name=first_assets,json=firstAssets,proto3" json:"first_assets,omitempty"`
-	Assets        []byte `protobuf:"bytes,7,opt,name=assets,proto3" json:"assets,omitempty"`
+	FirstAssets []byte `protobuf:"bytes,6,opt,name=first_assets,json=firstAssets,proto3" json:"first_assets,omitempty"`
+	Assets      []byte `protobuf:"bytes,7,opt,name=assets,proto3" json:"assets,omitempty"`
+	// block.Loss.PlanHash of the last substitute.
+	PlanHash      uint64 `protobuf:"fixed64,8,opt,name=plan_hash,json=planHash,proto3" json:"plan_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *BlockLoss) GetAssets() []byte {
 		return x.Assets
 	}
 	return nil
+}
+
+func (x *BlockLoss) GetPlanHash() uint64 {
+	if x != nil {
+		return x.PlanHash
+	}
+	return 0
 }
 
 // ShardRepairs records a change that has replaced the replicas of shards without a majority, and has ended their epochs.
@@ -1981,7 +1990,7 @@ const file_chain_proto_rawDesc = "" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1b\n" +
-	"\x19_dead_node_timeout_micros\"\xe2\x01\n" +
+	"\x19_dead_node_timeout_micros\"\xff\x01\n" +
 	"\tBlockLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x1f\n" +
@@ -1991,7 +2000,8 @@ const file_chain_proto_rawDesc = "" +
 	"\n" +
 	"state_root\x18\x05 \x01(\fR\tstateRoot\x12!\n" +
 	"\ffirst_assets\x18\x06 \x01(\fR\vfirstAssets\x12\x16\n" +
-	"\x06assets\x18\a \x01(\fR\x06assets\"\xc1\x01\n" +
+	"\x06assets\x18\a \x01(\fR\x06assets\x12\x1b\n" +
+	"\tplan_hash\x18\b \x01(\x06R\bplanHash\"\xc1\x01\n" +
 	"\fShardRepairs\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12K\n" +
 	"\vtip_numbers\x18\x02 \x03(\v2*.pollard.wire.ShardRepairs.TipNumbersEntryR\n" +
