@@ -113,7 +113,10 @@ func convertSubstitutionError(ctx context.Context, err error) error {
 	switch {
 	case err == nil || ctx.Err() != nil:
 		return err
-	case errors.Is(err, substitution.ErrRefused), errors.Is(err, location.ErrDamaged), errors.Is(err, location.ErrNoBackup):
+	case errors.Is(err, location.ErrDamaged), errors.Is(err, location.ErrNoBackup):
+		return connect.Errorf(connect.CodeFailedPrecondition, "%v; check that the history location is mounted on every node, or repair it, and repeat the command. Otherwise %s",
+			err, forcedrecovery.RestoreAdvice)
+	case errors.Is(err, substitution.ErrRefused):
 		return connect.Errorf(connect.CodeFailedPrecondition, "%v; %s", err, forcedrecovery.RestoreAdvice)
 	}
 	return rpc.WrapUnavailable(err)
