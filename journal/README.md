@@ -148,6 +148,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The outside check of lost blocks and of the repair](outside-check-of-losses.md)
 - [A group across shards behind an unknown payer, and the order of its payers](group-behind-an-unknown-payer.md)
 - [A review of the speed work, the shedding and the TypeScript SDK](review-of-speed-work-and-typescript.md)
+- [An acceptance test of the manual](manual-acceptance-test.md)
 - [Tests on a busy machine](tests-on-a-busy-machine.md)
 - [One budget for all test clusters](test-budget.md)
 - [Tests that cause what they check](causing-faults.md)
