@@ -9,10 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/google/uuid"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/pollard-pay/pollard/internal/tools/sink"
 )
@@ -29,6 +32,8 @@ const (
 	// encodingEventCount is the number of events that one goroutine encodes.
 	encodingEventCount = 2048
 	maxBufferedRecords = 1 << 17
+	// retryTimeout is the default of kgo.
+	retryTimeout = 30 * time.Second
 )
 
 // checkpointTopicConfig keeps the last checkpoint for ever. Small segments bound what Open reads, since the active one is never compacted.
@@ -45,6 +50,8 @@ type storedCheckpoint struct {
 	sink.Checkpoint
 	// PartitionCount stays as it was at the start, since another one would move accounts between partitions.
 	PartitionCount int `json:"partition_count"`
+	// TopicID tells the events' topic from a later one with its name. It is zero before Kafka 2.8.
+	TopicID uuid.UUID `json:"topic_id"`
 }
 
 // Destination is a topic.
@@ -64,6 +71,16 @@ type session struct {
 	producer        *kgo.Client
 	checkpointTopic string
 	partitionCount  int
+	topicID         uuid.UUID
+}
+
+// getRetryTimeout forbids the resend of a commit. Before Kafka 4, the first request could arrive after the second, and commit a
+// part of the session's next transaction. A failed commit leads to Open instead, whose new producer epoch fences that request.
+func getRetryTimeout(requestKey int16) time.Duration {
+	if requestKey == kmsg.EndTxn.Int16() {
+		return time.Nanosecond // 0 means no limit.
+	}
+	return retryTimeout
 }
 
 // Open implements sink.Destination. It creates the topics if they are missing.
@@ -71,7 +88,7 @@ func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, 
 	// The first use of the transactional ID aborts the open transaction of its previous producer, and fences that one.
 	producer, err := kgo.NewClient(slices.Concat(d.connectionOptions, []kgo.Opt{
 		kgo.TransactionalID("pollard-sink-" + d.topic), kgo.TransactionTimeout(sink.TransactionTimeout),
-		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.MaxBufferedRecords(maxBufferedRecords),
+		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.MaxBufferedRecords(maxBufferedRecords), kgo.RetryTimeoutFn(getRetryTimeout),
 	})...)
 	if err != nil {
 		return nil, sink.Checkpoint{}, sink.PermanentError{Cause: err}
@@ -108,18 +125,18 @@ func (s *session) runOrClose(ctx context.Context, run func() error) error {
 	return err
 }
 
-// countPartitions returns 0 for a missing topic.
-func (s *session) countPartitions(ctx context.Context, topic string) (int, error) {
+// describeTopic returns no partitions for a missing topic.
+func (s *session) describeTopic(ctx context.Context, topic string) (partitionCount int, _ uuid.UUID, _ error) {
 	topics, err := kadm.NewClient(s.producer).ListTopics(ctx, topic)
 	if err != nil || errors.Is(topics[topic].Err, kerr.UnknownTopicOrPartition) {
-		return 0, err
+		return 0, uuid.Nil, err
 	}
-	return len(topics[topic].Partitions), topics[topic].Err
+	return len(topics[topic].Partitions), uuid.UUID(topics[topic].ID), topics[topic].Err
 }
 
 func (s *session) prepareCheckpointTopic(ctx context.Context) error {
 	admin := kadm.NewClient(s.producer)
-	partitionCount, err := s.countPartitions(ctx, s.checkpointTopic)
+	partitionCount, _, err := s.describeTopic(ctx, s.checkpointTopic)
 	if err != nil {
 		return err
 	}
@@ -180,18 +197,20 @@ func (s *session) readCheckpoint(ctx context.Context) (stored storedCheckpoint, 
 	}
 }
 
-// prepareEventTopic sets partitionCount. The first checkpoint is committed before any event, so a topic without one must be empty.
+// prepareEventTopic sets partitionCount and topicID. The first checkpoint is committed before any event, so a topic without one must be empty.
 func (s *session) prepareEventTopic(ctx context.Context, stored storedCheckpoint) error {
 	admin := kadm.NewClient(s.producer)
-	partitionCount, err := s.countPartitions(ctx, s.topic)
+	partitionCount, topicID, err := s.describeTopic(ctx, s.topic)
 	switch {
 	case err != nil:
 		return err
 	case partitionCount < stored.PartitionCount:
 		return sink.PermanentError{Cause: fmt.Errorf("it has %d partitions, expected %d: if it was deleted, delete %s too", partitionCount, stored.PartitionCount, s.checkpointTopic)}
+	case stored.TopicID != uuid.Nil && topicID != stored.TopicID:
+		return sink.PermanentError{Cause: fmt.Errorf("it was deleted and created again, so it lacks the delivered events: delete %s too", s.checkpointTopic)}
 	case partitionCount == 0:
 		created, err := admin.CreateTopic(ctx, brokerDefault, brokerDefault, map[string]*string{"cleanup.policy": new("delete")}, s.topic)
-		s.partitionCount = int(created.NumPartitions)
+		s.partitionCount, s.topicID = int(created.NumPartitions), uuid.UUID(created.ID)
 		if err == nil && s.partitionCount <= 0 {
 			return errors.New("the broker has created it without reporting its partitions")
 		}
@@ -203,7 +222,7 @@ func (s *session) prepareEventTopic(ctx context.Context, stored storedCheckpoint
 			return err
 		}
 	}
-	s.partitionCount = partitionCount
+	s.partitionCount, s.topicID = partitionCount, topicID
 	return s.checkCleanupPolicy(ctx, s.topic, "delete")
 }
 
@@ -253,7 +272,7 @@ func (s *session) produceRecords(ctx context.Context, transaction sink.Transacti
 		}
 		produce(records)
 	}
-	value, err := json.Marshal(storedCheckpoint{transaction.Checkpoint, s.partitionCount})
+	value, err := json.Marshal(storedCheckpoint{transaction.Checkpoint, s.partitionCount, s.topicID})
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/pollard-pay/pollard/internal/tools/sink/kafka"
 	"github.com/pollard-pay/pollard/internal/tools/sink/sinktest"
@@ -44,6 +46,39 @@ func TestOpenAbortsAnUndecidedTransaction(t *testing.T) {
 		t.Fatalf("the checkpoint has height %d, expected 0", checkpoint.Height)
 	}
 	sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction(events...)))
+	sinktest.RequireNoError(t, server.CompareEvents(t.Context(), events))
+}
+
+// Before Kafka 4, a request to commit names only the producer's epoch, which all transactions of a session share.
+func TestDelayedCommitRequestCannotCommitTheNextTransaction(t *testing.T) {
+	t.Parallel()
+	server, events := sinktest.StartKafka(t, kfake.MaxVersions(kversion.V3_7_0())), slices.Concat(sinktest.NewPayments(1, 100), sinktest.NewPayments(2, 100))
+	session, _ := sinktest.OpenSession(t, server.NewDestination(t))
+	sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction()))
+	delayedRequests := make(chan kmsg.Request, 1)
+	server.ControlKey(kmsg.EndTxn.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		delayedRequests <- request
+		return nil, errors.New("the connection breaks"), true
+	})
+	if err := session.Commit(t.Context(), sinktest.NewTransaction(events[:100]...)); err != nil {
+		session, _ = sinktest.OpenSession(t, server.NewDestination(t))
+		sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction(events[:100]...)))
+	}
+
+	// The request arrives while the next transaction has events, but no checkpoint.
+	server.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Topic: checkpointTopic, Err: kerr.InvalidRecord})
+	sinktest.RequirePermanentError(t, session.Commit(t.Context(), sinktest.NewTransaction(events[100:]...)))
+	sender, err := kgo.NewClient(kgo.SeedBrokers(server.ListenAddrs()...))
+	sinktest.RequireNoError(t, err)
+	defer sender.Close()
+	_, err = sender.Request(t.Context(), <-delayedRequests)
+	sinktest.RequireNoError(t, err)
+
+	session, checkpoint := sinktest.OpenSession(t, server.NewDestination(t))
+	if checkpoint.Height != 1 {
+		t.Fatalf("the checkpoint has height %d, expected 1", checkpoint.Height)
+	}
+	sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction(events[100:]...)))
 	sinktest.RequireNoError(t, server.CompareEvents(t.Context(), events))
 }
 
@@ -83,16 +118,19 @@ func TestOpenRefusesTopicsThatWouldLoseOrRepeatEvents(t *testing.T) {
 	for _, test := range []struct{ deletedTopic, createdTopic, cleanupPolicy, expected string }{
 		{deletedTopic: checkpointTopic, expected: "has no checkpoint"},
 		{deletedTopic: sinktest.Topic, expected: "it has 0 partitions"},
+		// By default, a broker creates a missing topic for the first consumer that asks for it.
+		{deletedTopic: sinktest.Topic, createdTopic: sinktest.Topic, cleanupPolicy: "delete", expected: "it was deleted"},
 		{createdTopic: checkpointTopic, cleanupPolicy: "delete", expected: `expected "compact"`},
 		{createdTopic: sinktest.Topic, cleanupPolicy: "compact", expected: `expected "delete"`},
 	} {
 		server := sinktest.StartKafka(t)
-		if test.createdTopic != "" {
-			sinktest.RequireNoError(t, server.CreateTopic(test.createdTopic, 1, map[string]string{"cleanup.policy": test.cleanupPolicy}))
-		} else {
+		if test.deletedTopic != "" {
 			session, _ := sinktest.OpenSession(t, server.NewDestination(t))
 			sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction(sinktest.NewPayments(1, 1)...)))
 			sinktest.RequireNoError(t, server.DeleteTopic(test.deletedTopic))
+		}
+		if test.createdTopic != "" {
+			sinktest.RequireNoError(t, server.CreateTopic(test.createdTopic, 6, map[string]string{"cleanup.policy": test.cleanupPolicy}))
 		}
 		_, _, err := server.NewDestination(t).Open(t.Context())
 		sinktest.RequirePermanentError(t, err)
