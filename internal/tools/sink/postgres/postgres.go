@@ -60,7 +60,7 @@ type session struct {
 	checkpoint string
 }
 
-// Open implements sink.Destination. It creates the tables unless pollard_checkpoint exists.
+// Open implements sink.Destination. It creates the tables unless the first schema has pollard_checkpoint.
 func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, error) {
 	var checkpoint sink.Checkpoint
 	connection, err := pgx.ConnectConfig(ctx, d.config)
@@ -69,6 +69,10 @@ func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, 
 	}
 	s := &session{connection: connection, id: uuid.New()}
 	err = s.runTransaction(ctx, func(tx pgx.Tx) error {
+		// SQL_ASCII stores any bytes.
+		if encoding := connection.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
+			return sink.PermanentError{Cause: fmt.Errorf("the database has the encoding %s, expected UTF8: a reference may have any character", encoding)}
+		}
 		if err := createSchema(ctx, tx); err != nil {
 			return err
 		}
@@ -91,8 +95,9 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('pollard_checkpoint'))`); err != nil {
 		return err
 	}
+	// An unqualified name would also find the tables of another sink, in a later schema of search_path.
 	var exists bool
-	if err := tx.QueryRow(ctx, `SELECT to_regclass('pollard_checkpoint') IS NOT NULL`).Scan(&exists); err != nil {
+	if err := tx.QueryRow(ctx, `SELECT to_regclass(quote_ident(current_schema()) || '.pollard_checkpoint') IS NOT NULL`).Scan(&exists); err != nil {
 		return err
 	}
 	statement := schema

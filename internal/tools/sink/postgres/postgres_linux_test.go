@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/tools/sink"
 	"github.com/pollard-pay/pollard/internal/tools/sink/postgres"
 	"github.com/pollard-pay/pollard/internal/tools/sink/sinktest"
 )
@@ -122,6 +123,45 @@ func TestErrorsHaveNoPassword(t *testing.T) {
 	sinktest.RequirePermanentError(t, err)
 	if strings.Contains(err.Error(), password) {
 		t.Errorf("the error has the password: %v", err)
+	}
+}
+
+func TestEachSchemaHasItsOwnEvents(t *testing.T) {
+	t.Parallel()
+	server := sinktest.StartPostgres(t)
+	_, err := server.Connect(t).Exec(t.Context(), `CREATE SCHEMA "Other ledger"`)
+	sinktest.RequireNoError(t, err)
+	other, err := postgres.New(server.URL + "&search_path=%22Other%20ledger%22,public")
+	sinktest.RequireNoError(t, err)
+	for index, destination := range []sink.Destination{server.NewDestination(t), other} {
+		session, checkpoint := sinktest.OpenSession(t, destination)
+		if checkpoint.Height != 0 {
+			t.Errorf("destination %d starts with the checkpoint %+v of another schema", index, checkpoint)
+		}
+		events := sinktest.NewPayments(uint64(index+1), 1)
+		events[0].Transfer = &pollardv1.Transfer{From: 1, To: 2, Amount: uint64(100 + index)}
+		sinktest.RequireNoError(t, session.Commit(t.Context(), sinktest.NewTransaction(events...)))
+	}
+	// The reader's search_path has only public.
+	for schema, expected := range map[string]string{`public`: "100", `"Other ledger"`: "101"} {
+		if actual := server.QueryTexts(t, `SELECT amount::text FROM `+schema+`.pollard_entries(2)`); !slices.Equal(actual, []string{expected}) {
+			t.Errorf("the entries in %s have the amounts %q, expected %s", schema, actual, expected)
+		}
+	}
+}
+
+// In such a database, one payer's reference would stop the sink at that event for ever.
+func TestOpenRefusesAnEncodingThatLacksCharacters(t *testing.T) {
+	t.Parallel()
+	server := sinktest.StartPostgres(t)
+	_, err := server.Connect(t).Exec(t.Context(), `CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0`)
+	sinktest.RequireNoError(t, err)
+	destination, err := postgres.New(server.URL + "&dbname=latin")
+	sinktest.RequireNoError(t, err)
+	_, _, err = destination.Open(t.Context())
+	sinktest.RequirePermanentError(t, err)
+	if !strings.Contains(err.Error(), "LATIN1") {
+		t.Errorf("the error is %v, expected one with the encoding", err)
 	}
 }
 
