@@ -73,4 +73,9 @@ The binary grew from 61.2 to 73.3 MB. One build with an empty cache took 420 s o
   Each event now has exactly one record under its payer, even if that is 0.
 - The lag first took two empty responses in a row as proof of having caught up. But each stream starts with an empty response, so a feed that fails at an unreadable block would have had no lag. It now compares the cursor with the ledger's height.
 - `pollard_entries` first listed a sweep that had paid 0, which no statement has. The comparison with the statements found it in one of its random workloads.
+- franz-go resends a commit whose connection has broken. Before Kafka 4 (KIP-890) all transactions of a producer share its epoch, so the delayed first request could commit the next
+  transaction's events without their checkpoint. With `kfake` as Kafka 3.7, 10 of 10 runs repeated events. Requiring Kafka 4 would exclude older brokers; the sink now never resends a commit, and opens a new session.
+- A deleted topic was first recognised by its partition count, which a broker's automatic creation restores. The checkpoint now has the topic's ID.
+- Unqualified names follow the whole `search_path`. A sink took over the tables of a later schema, and `pollard_entries` read the table of its caller's schema.
+- A read-only copy looked like a restore, so the sink offered to withdraw events that the live ledger still had.
 - Neither Debian nor conda-forge has a Kafka broker, so all tests and figures use `kfake`, which keeps records in memory and replicates nothing.

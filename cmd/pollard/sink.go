@@ -58,7 +58,7 @@ func newSinkCommand(name, summary string, newDestination func() (sink.Destinatio
 		Use: name, Short: summary,
 		Long: summary + `, until interrupted.
 
-The sink resumes from the checkpoint in its destination. It must start within --timeout, and from then on retries without limit.
+The sink resumes from the checkpoint in its destination. It retries its start for --timeout, and every later failure without limit.
 It exits 1 if a newer sink takes over, or if the ledger has lost heights. See docs/sinks.md.`,
 		// cobra.NoArgs would print the argument, which may be a URL with a password.
 		Args: func(command *cobra.Command, arguments []string) error {

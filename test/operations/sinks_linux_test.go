@@ -195,6 +195,9 @@ func TestSinksStopOnlyAfterARestoreThatLostDeliveredEvents(t *testing.T) {
 		copyEvents(t, original.Cluster, server, originalEvents)
 	}
 	original.Stop(t)
+	readOnlyCopy := restoreCluster(t, location, "--read-only")
+	runSink(t, readOnlyCopy, servers[0]).RequireFailure(t, "is a read-only copy")
+	readOnlyCopy.Stop(t)
 	restored := &backedUpLedger{Cluster: restoreCluster(t, location, original.FormatReplacementFlag(t))}
 	for range 3 { // The lost heights are used again.
 		restored.makePayments(t)

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // continuationPattern matches the feed's data_loss error, which has the height only in its message.
@@ -68,7 +70,7 @@ func (r *runner) recoverFromRefusal(ctx context.Context, refusal error) error {
 		return err
 	}
 	checkpoint, generation := r.checkpoint, chain.GetGeneration()
-	if err := checkChainID(checkpoint, chain); err != nil {
+	if err := checkChain(checkpoint, chain); err != nil {
 		return err
 	}
 	if generation != checkpoint.Generation {
@@ -116,9 +118,14 @@ func (r *runner) findSharedHeight(ctx context.Context, limit uint64) (sharedHeig
 	return sharedHeight, nil
 }
 
-func checkChainID(checkpoint Checkpoint, chain *pollardv1.GetChainResponse) error {
+// checkChain refuses a cluster whose events do not continue those of checkpoint.
+func checkChain(checkpoint Checkpoint, chain *pollardv1.GetChainResponse) error {
 	if checkpoint.ChainID != chain.GetChainId() {
 		return PermanentError{fmt.Errorf("the destination has the events of another ledger: its chain ID is %s, and the cluster's is %s", checkpoint.ChainID, chain.GetChainId())}
+	}
+	// Such a copy lacks heights that are not lost, and expires holds that the live ledger may have captured.
+	if readOnly := uint32(block.ReadOnlyGeneration); chain.GetGeneration() == readOnly && checkpoint.Generation != readOnly {
+		return PermanentError{errors.New("the cluster is a read-only copy, and the destination has the events of the live ledger: use another destination")}
 	}
 	return nil
 }

@@ -119,7 +119,7 @@ func (r *runner) claimDestination(ctx context.Context, chain *pollardv1.GetChain
 		}
 		checkpoint = Checkpoint{ChainID: chain.GetChainId(), FirstHeight: firstHeight, Height: firstHeight - 1, Generation: chain.GetGeneration()}
 	}
-	switch err := checkChainID(checkpoint, chain); {
+	switch err := checkChain(checkpoint, chain); {
 	case err != nil:
 		return err
 	case r.epoch != 0 && checkpoint.Epoch > r.epoch:
