@@ -73,6 +73,8 @@ update, so renewed certificates would never arrive. Any prover key can prove any
 | **`OnDelete`, and a hook Job that evicts one pod and waits for the status** | Chosen. It needs four calls of the Kubernetes API, and so no client library |
 
 A rule of "wait for health first" alone could never roll back a bad release, whose pod is the reason for the wait. Hence the two exceptions in `selectPod`.
+The exception for stopped pods first held at every step. A rollout that was waiting on a bad image then gave that image to each pod that crashed meanwhile, past the disruption
+budget. It now covers only the pods that were unready before the first restart.
 
 ## The autoscaler
 

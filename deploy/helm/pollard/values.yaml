@@ -16,7 +16,7 @@ history:
   credentialsSecret: ""
   # An existing service account with a workload identity, for the pods that use the location.
   serviceAccountName: ""
-  # A ReadWriteMany claim, which is mounted at location.
+  # A ReadWriteMany claim, which is mounted at location. `pollard init` must write to it under that path, as user 65532.
   claimName: ""
 
 orderers:

@@ -30,10 +30,18 @@ type Options struct {
 	Progress    io.Writer
 }
 
+type runner struct {
+	Options
+	// initiallyUnready has the pods that were unready before the first restart. One that fails later is left to the kubelet, which
+	// restarts it as it was: the new template may be the reason why the rollout is waiting.
+	initiallyUnready []Pod
+}
+
 // Run returns nil once no pod is outdated and, if it has restarted any, the ledger is healthy.
 func Run(ctx context.Context, options Options) error {
+	r := &runner{Options: options}
 	for restartCount := 0; ; restartCount++ {
-		pod, err := options.restartNextPod(ctx, restartCount == 0)
+		pod, err := r.restartNextPod(ctx, restartCount == 0)
 		if err != nil {
 			return fmt.Errorf("stopped after %d restarts: %w", restartCount, err)
 		}
@@ -46,12 +54,12 @@ func Run(ctx context.Context, options Options) error {
 }
 
 // restartNextPod returns nil if the rollout is complete.
-func (o Options) restartNextPod(ctx context.Context, isFirstStep bool) (*Pod, error) {
+func (r *runner) restartNextPod(ctx context.Context, isFirstStep bool) (*Pod, error) {
 	var reportedCause string
-	for deadline := time.Now().Add(o.StepTimeout); ; time.Sleep(pollInterval) {
-		pod, err := o.selectPod(ctx, isFirstStep)
+	for deadline := time.Now().Add(r.StepTimeout); ; time.Sleep(pollInterval) {
+		pod, err := r.selectPod(ctx, isFirstStep)
 		if err == nil && pod != nil {
-			err = o.Cluster.RestartPod(ctx, *pod)
+			err = r.Cluster.RestartPod(ctx, *pod)
 		}
 		switch {
 		case err == nil:
@@ -59,17 +67,17 @@ func (o Options) restartNextPod(ctx context.Context, isFirstStep bool) (*Pod, er
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case time.Now().After(deadline):
-			return nil, fmt.Errorf("timeout after %s: %w", o.StepTimeout, err)
+			return nil, fmt.Errorf("timeout after %s: %w", r.StepTimeout, err)
 		case err.Error() != reportedCause:
 			reportedCause = err.Error()
-			fmt.Fprintf(o.Progress, "Waiting: %s\n", reportedCause)
+			fmt.Fprintf(r.Progress, "Waiting: %s\n", reportedCause)
 		}
 	}
 }
 
 // selectPod returns an error while no pod may be restarted.
-func (o Options) selectPod(ctx context.Context, isFirstStep bool) (*Pod, error) {
-	pods, err := o.Cluster.ListPods(ctx)
+func (r *runner) selectPod(ctx context.Context, isFirstStep bool) (*Pod, error) {
+	pods, err := r.Cluster.ListPods(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +85,12 @@ func (o Options) selectPod(ctx context.Context, isFirstStep bool) (*Pod, error) 
 	slices.SortFunc(pods, func(a, b Pod) int { return strings.Compare(b.Name, a.Name) })
 	outdated := slices.DeleteFunc(slices.Clone(pods), func(pod Pod) bool { return !pod.IsOutdated })
 	unready := slices.DeleteFunc(pods, func(pod Pod) bool { return pod.IsReady })
-	stoppedIndex := slices.IndexFunc(outdated, func(pod Pod) bool { return !pod.IsRunning })
+	if isFirstStep {
+		r.initiallyUnready = unready
+	}
+	stoppedIndex := slices.IndexFunc(outdated, func(pod Pod) bool {
+		return !pod.IsRunning && slices.ContainsFunc(r.initiallyUnready, func(initial Pod) bool { return initial.Name == pod.Name })
+	})
 	switch {
 	case isFirstStep && len(outdated) == 0:
 		return nil, nil
@@ -89,7 +102,7 @@ func (o Options) selectPod(ctx context.Context, isFirstStep bool) (*Pod, error) 
 	case len(unready) > 0:
 		return nil, fmt.Errorf("pod %s is not ready", unready[0].Name)
 	}
-	if err := o.CheckHealth(ctx); err != nil || len(outdated) == 0 {
+	if err := r.CheckHealth(ctx); err != nil || len(outdated) == 0 {
 		return nil, err
 	}
 	return &outdated[0], nil
