@@ -151,3 +151,6 @@ second run: they withheld 1 to 54% of single nodes' time in the first 90 s, and 
 
 That question does not need the whole target. Local processes copied their states within 60 s even before the change, so they cannot answer it. One eighth on separate machines has the same eight states of 250 MB and the same load on each node:
 one node, prover and generator in each region, and five orderers, which is 80 cores. It is harder than the target, since only two nodes serve the copies, and they take half as much load again.
+
+The first attempt emptied the node after only 200 s. We had overlooked that a replica replays its blocks unless it lacks over 2,048, so it copied no state. It replayed about 870 blocks of each shard, and led its three shards again 28 to 35 s after its start.
+Nothing was refused in those 330 s, and the final p99 was 1,043 ms in single calls and 1,314 in batches. The second attempt empties it after 560 s.
