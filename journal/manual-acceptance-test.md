@@ -44,7 +44,7 @@ In the end, every check found all 63 balances equal to the wallet's records, so 
 | Lost blocks | "Resend the other operations" included lost rejections, which could then pay, and sweeps, which could pay another amount. Found by reading | Rejections are cancelled, and a sweep is resent as a transfer, as after a restore |
 | Lost processes | The cut had moved the warning about lost payments behind the command. Its last step also lacked a restore's rules for cancellations and sweeps | The warning comes first, and the step links to those rules |
 | `recover --discard-lost-blocks` | For an unmounted location it advised only a restore, which loses the later blocks of every shard | It first advises checking the mount |
-| Sinks | A sum over `pollard_entries` lacks the opening balance, so the treasury differed by the whole supply. The function's columns were not listed | Both are stated |
+| Sinks | A sum over `pollard_entries` lacks the opening balance, so the treasury differed by the whole supply. The column to sum was not named | Both are stated |
 | Restore | Clients need the new `ca_certificate`, not only a token. The cut had dropped that a backup by command loses more than seconds | Both are stated |
 | Contributing | The example's tag was taken. The step for older formats asked for code that already exists | Corrected |
 | Deployment, checklist | A host must be in one zone. The link for resends led to another page | Corrected |
