@@ -88,3 +88,36 @@ Inside a stage, tests start by size and then by name. Starting the longest first
 - Chromium's software rendering seemed to take 260 s of CPU in `e2e`, which the sampler had not seen. Without the GPU process, three tests took 13.5 s of CPU against 14.9. The excess did not recur, and is unexplained.
 - The overlay that fixes the iteration count edited package `proof`, so most packages were compiled twice. It now edits two that few others import. The gain was not measured by itself.
 - `TestUnreadStreamsStopAtTheirShare` failed once on saturated cores. Its streams had used up the token's share of the CPU, and the node rightly refused the next payment. The test now repeats it after that refusal only.
+
+## Four lanes, and the simulation in the clusters' idle time
+
+With about 1,950 tests, `.ci/run` had grown to 24 minutes. The runs below are single ones on 2 cores of a 32-core virtual machine with a load of 40 to 70, where the same
+group takes 1.3 to 1.6 times as long as above.
+
+| `scripts/test` after the changes | Wall | Idle core-seconds |
+| --- | --- | --- |
+| Unit tests, with compiling | 386 s | under 10 |
+| `e2e` and `faults` | 393 and 166 s | 30 |
+| `operations` | 1,008 s | 688 |
+| `upgrades` and `wallet` | 170 and 284 s | 229 |
+
+It passed in **40 minutes**, with 3,740 s of CPU, before the sinks and the Helm chart had tests. Scaled by that factor, an idle machine needs 25 to 31. **The goal of 12 is missed, and so is the limit of 15.** The CPU alone would take 31 minutes
+here, and no single part is large enough. In five tests of `operations`, proofs were 42% of the clusters' CPU, TLS handshakes 5% and package initialization 5%. The simulation's profile is flat: allocation 17%, the collector 8%, the event queue 7%.
+
+| Change | Gain |
+| --- | --- |
+| The simulation and the orderer's tests run at the lowest priority beside all groups | The unit tests end after 386 s instead of 663, with the next two changes. `e2e`, beside which the simulation then runs, took 393 s against 340 under a lower load |
+| An event queue of values | 15.5 to 14.3 s and 12.1 to 9.9 s of user time for three tests, in pairs that ran at the same time |
+| The simulation's collector runs less often | At 300%, 11.9 to 10.1 s and 13.9 to 9.5 s, for 60% more memory. We chose 250% |
+| No DWARF in the clusters' binaries | 6.0 to 3.5 s for a link, and nothing in the first pair |
+| **Four lanes of 8 cores** | By estimate 16%, so about 20 minutes. The whole run was not measured |
+
+A lane of 8 cores runs as many clusters as one of 10 did: two, or one with the race detector, which [passed 10 of 10 runs on 8 busy cores](test-budget.md#counts). A fault scenario now has 4 cores instead of 5.
+To show the slack, we ran all 59 with `-reserved-cores`, and the 14 planted bugs, on **2** cores of the busy machine. All passed at the first attempt.
+With the race detector, only two tests without faults fit instead of three, so the tests of the stored releases have a stage of their own.
+
+| Option that we dropped | Why |
+| --- | --- |
+| Two clusters with the race detector on 10 cores | We tried `operations` with it on 2 cores, and ended the run after 56 tests had passed and 2 had failed. The two [forbade a valid answer](loosened-tests.md#an-unknown-status-that-two-tests-forbade), but the run shows no slack |
+| Two fault tests at once on 2 cores | It could use the 950 idle core-seconds, or up to a fifth of the run. But a cluster under load takes both cores, and the README's command must not fail |
+| The linters and Spin at the lowest priority on all cores | They already fill the ends of the lanes |

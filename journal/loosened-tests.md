@@ -61,3 +61,12 @@ It now sends several splits, and `TestHistoryWorkloadPassesOnSixteenShards` runs
 | A node's slow links raise the worst latency by at most 0.6 s | The same bound, for 12 seeds instead of 1 | The two seeds that failed pass now, and so do 100 of 100 with slow links to provers. We did not look for the change that did it |
 | The live page's rates and totals | `TestDashboardComputesRatesAndTotalsFromTheActivity` requires exact figures for a fixed status. The node's counts have exact unit tests, so the skip on a slow machine loses only their combination | |
 | A series of single deliveries may be repeated | Kept. A second delivery fails at once. Only a call that reached no node repeats the series, and after a stall of the fake nodes that is the right behavior | |
+
+## An unknown status that two tests forbade
+
+With the race detector on 2 busy cores, `TestNewLocationStartsAboveLostHistoryUnderLoad` and `TestRepairPassesALostChunkUnderLoad` each failed once. They resend thousands of old transfers in one call, and required a receipt or a refusal
+for each. One came back unknown after the call's 30 s. A node repeats a forward that has no reply after 200 ms, and must then withhold a temporary refusal, since the first forward may still run. That explains
+the result, though no log shows the repetition.
+
+The tests now resend the unknown transfers in batches of 32, and require the same answers. They no longer require that the whole batch gets its refusals in one call. Both then passed on the same cores, but no call timed out, so we also ran
+one with every first receipt replaced by an unknown one.

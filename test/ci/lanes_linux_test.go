@@ -34,8 +34,8 @@ func runLanes(t *testing.T, cores, stageScript string, stages ...string) (string
 
 func TestLanesDivideTheCores(t *testing.T) {
 	for cores, expected := range map[string][]string{
-		"0-31":         {"0,1,2,3,4,5,6,7,8,9,10,11", "12,13,14,15,16,17,18,19,20,21", "22,23,24,25,26,27,28,29,30,31"},
-		"0-9,20,30-38": {"0,1,2,3,4,5,6,7,8,9", "20,30,31,32,33,34,35,36,37,38"},
+		"0-31":         {"0,1,2,3,4,5,6,7", "8,9,10,11,12,13,14,15", "16,17,18,19,20,21,22,23", "24,25,26,27,28,29,30,31"},
+		"0-9,20,30-35": {"0,1,2,3,4,5,6,7,8", "9,20,30,31,32,33,34,35"},
 		"4,5":          {"4,5"},
 	} {
 		// No stage ends before every lane has started one, and mkdir fails if two stages are on one lane.

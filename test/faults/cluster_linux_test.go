@@ -28,8 +28,6 @@ const (
 	ordererCount = 5
 	proverCount  = 2
 	zoneCount    = 3
-	// proxyProcessCount is the cost of the proxies and the workload, which run in the test's own process.
-	proxyProcessCount = 2
 	// faultDuration exceeds a healthy cluster's failure detectors and most timeouts of the workload. It is the
 	// least length of a fault, which then lasts until its effect is seen, and never a limit on the cluster.
 	faultDuration = 2500 * time.Millisecond
@@ -62,7 +60,7 @@ func (s scenario) countWorkersPerProver() int {
 }
 
 func (s scenario) countProcesses() int {
-	return ordererCount + s.countNodes() + proverCount + proxyProcessCount
+	return ordererCount + s.countNodes() + proverCount
 }
 
 func startCluster(t *testing.T, s scenario) *testCluster {

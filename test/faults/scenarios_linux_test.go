@@ -9,7 +9,7 @@ import (
 
 var (
 	runsAll       = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
-	reservesCores = flag.Bool("reserved-cores", false, "add the checks that need 5 cores for each scenario, and that outlast a stall")
+	reservesCores = flag.Bool("reserved-cores", false, "add the checks that need 4 cores for each scenario, and that outlast a stall")
 	isMachineIdle = flag.Bool("idle-machine", false, "add those of -reserved-cores, and the checks that one stall of a core or a disk can fail")
 	waitTimeout   = flag.Duration("wait-timeout", harness.Timeout, "the time after which a scenario reports a stall; the default is also the maximum")
 )
