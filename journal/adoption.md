@@ -43,7 +43,7 @@ payment of ten runs with the fault at ten phases of the block interval, less the
 
 Resigning at the turn gains nothing while provers are spare. It stays, at three lines, because it saves one proof per shard, and
 a draining node hands over all its shards at once. With 1 s and 3 s proofs, single runs gave +18 and +22 ms for a kill.
-[Performance](../docs/performance.md) has the figures from real machines.
+[Earlier figures](earlier-figures.md#latency-through-a-failure) has those from real machines.
 
 ## Mistakes
 

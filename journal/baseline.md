@@ -23,7 +23,7 @@ worker count. Three runs of 12 s on a quiet 32-core machine:
 ## With the baseline's own defaults
 
 One series left out `--prover-workers 7` by mistake, so the baseline ran its default of 16 workers. It was repeated with 28 for
-docs/performance.md. Three alternating runs against b221f83:
+[earlier-figures.md](earlier-figures.md). Three alternating runs against b221f83:
 
 | | Baseline | b221f83 |
 | --- | --- | --- |
@@ -40,5 +40,5 @@ With 28 workers and the same proof cost, in three alternating runs of 12 s. The 
 | Its proof p50, ms | 389, 390, 336 | 403, 278, 248 |
 | Final per second, of 500,000 | 292,000, 332,000, 380,000 | 435,000, 483,000, 498,000 |
 
-docs/performance.md has the same comparison for the current release. Its ratio of p99s at 60,000/s is 0.82 and this one's is 0.65, although the two later
+[earlier-figures.md](earlier-figures.md) has the same comparison for the current release. Its ratio of p99s at 60,000/s is 0.82 and this one's is 0.65, although the two later
 releases are equal when they alternate. Ratios from different hosts do not multiply.

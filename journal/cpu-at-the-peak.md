@@ -79,7 +79,7 @@ The separate machines above, 20 s after 8 s of warm-up, alternating, with no ref
 
 Accepted p99 is 1 to 2 ms above that of 73e1cfb in each pair. The one run without the timer slack is too, and the cause was not isolated.
 
-[The figures for one machine](../docs/performance.md#one-machine) have the nodes 0 to 13% above 73e1cfb at 60,000/s, and the orderers a quarter below it.
+[The figures for one machine](earlier-figures.md#one-machine) have the nodes 0 to 13% above 73e1cfb at 60,000/s, and the orderers a quarter below it.
 Profiles of both commits at the same time on saturated cores, with `GOMAXPROCS=32` and without the monitor thread, had 25.3 and 32.0 s in the nodes:
 
 | Added | Seconds |

@@ -3,7 +3,7 @@
 ## Problem
 
 On one machine the provers take all spare CPU, so neither the latency floor nor the nodes' own limit can be seen there.
-docs/performance.md has the resulting figures. This entry has the wrong guesses on the way.
+[earlier-figures.md](earlier-figures.md) has the resulting figures. This entry has the wrong guesses on the way.
 
 ## 80 prover cores were too few
 

@@ -39,7 +39,7 @@ A fixed larger memtable would cost 64 quiet shards 1.8 GiB on each node. Wider m
 | Hashing was the queue, with 550 ms, although it was only 31% busy: each block waited for the loop to take the previous result | Up to four blocks in one job, and a large block's own hashes beside the trees' | 190 ms. Not measured apart |
 | The lookup among pending operations missed the cache | It is prefetched for each slice | It had been 0.5 s of those 5.9 |
 
-The last three together took an overloaded run on 8 shared cores from 275,000 to 331,000/s. On separate machines the merchant then received 502,000/s: see docs/performance.md.
+The last three together took an overloaded run on 8 shared cores from 275,000 to 331,000/s. On separate machines the merchant then received 502,000/s: see [earlier-figures.md](earlier-figures.md).
 Four nodes at 78,000/s each used 15.6 µs per transfer.
 
 ## Left
