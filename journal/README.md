@@ -146,6 +146,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The outside check of the wallet rules](outside-check-of-wallet-rules.md)
 - [The outside check of groups across shards, card holds and sweeps](outside-check-of-groups-and-holds.md)
 - [The outside check of lost blocks and of the repair](outside-check-of-losses.md)
+- [The outside check of release 5](outside-check-of-the-release.md)
 - [A group across shards behind an unknown payer, and the order of its payers](group-behind-an-unknown-payer.md)
 - [A review of the speed work, the shedding and the TypeScript SDK](review-of-speed-work-and-typescript.md)
 - [An acceptance test of the manual](manual-acceptance-test.md)
