@@ -70,3 +70,17 @@ the result, though no log shows the repetition.
 
 The tests now resend the unknown transfers in batches of 32, and require the same answers. They no longer require that the whole batch gets its refusals in one call. Both then passed on the same cores, but no call timed out, so we also ran
 one with every first receipt replaced by an unknown one.
+
+## A second reading of the last changes
+
+| Change | Verdict |
+| --- | --- |
+| The last restore of `TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks` gets every disk | As strict: the disk with the original bodies is still among the sources. The earlier form failed in 1 of 6 runs, since the chain's tip was a block of shard 1 that no source had. That refusal was right. The new form passed 6 of 6 |
+| The lost-history tests resend an unknown receipt in batches of 32 | Weaker in one respect: a whole batch need not get its refusals in one call. That measured the machine, and unknown is a documented answer. Every transfer still needs its first receipt or a refusal |
+| No intermittent expected failures | Stricter, except that `-idle-machine` judges the page of cold lookups after a first call. The limit of 3 leader changes can fail with `-race` on a slow machine, which CI does not run |
+| The simulation runs at the lowest priority beside the clusters | The same tests, and their exit code counts. CI runs one group at a time, so it is unaffected |
+| A fault scenario reserves 4 cores instead of 5 | No assertion changed. Of all these changes it is the one that a slower machine would expose |
+| Two tests hold an escrow open with a long call instead of an unknown payer | As strict. A slower machine only lengthens that call |
+| A sink's cursor may be above the rejection's height | As strict for its purpose, which is that the cursor has passed the rejection |
+| The test of labels has its own script | The same assertions. The page that it ran is gone |
+| `TestNoBlockIsDiscardedWhileAReachableCopyMayHaveIt` accepts an end of the command if the location has the shard's tip | The test was wrong. In seed 110, one of 60 further seeds, a surviving node uploaded those blocks after the crash, so nothing was missing. It still requires that no loss is recorded |

@@ -463,7 +463,8 @@ func TestNoBlockIsDiscardedWhileAReachableCopyMayHaveIt(t *testing.T) {
 		var lost []*machine
 		s.startOperatorTask("recovery", func(o operator) { _, _ = o.runDiscarding(&lost) }) // No node is named, so it waits for them.
 		s.runFor(10 * time.Second)
-		if s.operatorTask == "" {
+		// A surviving uploader may have read the last bodies before the crash.
+		if s.operatorTask == "" && s.openLocation().Height < excludeMachines(s.nodes, replicas)[0].node.Ordering().View().Shards[0].Height {
 			s.failf("the command has ended, expected it to wait for the replicas of shard 0")
 		}
 		restart()
