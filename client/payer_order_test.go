@@ -26,7 +26,7 @@ func TestSDKKeepsEachPayersOrder(t *testing.T) {
 					resent = append(resent, index)
 					return answers{final}
 				case index < len(test.FirstAnswers):
-					return answers{builder.BuildReceipt(new(test.Operations[index].Key()), &test.FirstAnswers[index], true)}
+					return answers{builder.BuildReceipt(new(test.Operations[index].Key()), &test.FirstAnswers[index], true, nil)}
 				}
 				return answers{unknown}
 			}})

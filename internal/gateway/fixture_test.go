@@ -216,12 +216,16 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	node := new(fakeNode)
 	f := newFixtureWithoutServer(t, node, services...)
 	f.node = node
+	f.startServer(t)
+	return f
+}
+
+func (f *fixture) startServer(t testing.TB) {
 	f.server = testServer{callservertest.Start(t, f.gateway.NewHandler(f.gateway)), &http.Client{Transport: new(http.Transport)}}
 	var clientProtocols http.Protocols
 	clientProtocols.SetUnencryptedHTTP2(true)
 	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
 	f.grpcTransport = connecthttp.NewTransport(f.h2c, f.server.URL, connecthttp.WithGRPC())
-	return f
 }
 
 func newFixtureWithoutServer(t testing.TB, node backend.Node, services ...func(*connect.Server)) *fixture {

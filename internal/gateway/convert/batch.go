@@ -60,6 +60,8 @@ type Batch struct {
 	// Refusals has the receipts of all other elements, and RefusedIndexes their indexes.
 	Refusals       []*pollardv1.Receipt
 	RefusedIndexes []uint32
+	// SuspendedShards is that of the configuration when the batch arrived. It affects only messages.
+	SuspendedShards []uint32
 }
 
 // ParseBatch returns the valid elements as operations. It refuses those from admittedCount on with denial. It refuses
@@ -169,7 +171,7 @@ func (b *Batch) MergeReceipts(answers []receipt.Receipt) []*pollardv1.Receipt {
 	var builder ReceiptBuilder
 	builder.Reserve(len(b.Keys), len(b.Keys))
 	for position, index := range b.Indexes {
-		receipts[index] = builder.BuildReceipt(&b.Keys[position], &answers[position], false)
+		receipts[index] = builder.BuildReceipt(&b.Keys[position], &answers[position], false, b.SuspendedShards)
 	}
 	for position, index := range b.RefusedIndexes {
 		receipts[index] = b.Refusals[position]

@@ -3,6 +3,7 @@ package convert
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -31,8 +32,8 @@ func (b *ReceiptBuilder) Reserve(receiptCount, keyCount int) {
 	b.ids.Grow(keyCount * uuidTextBytes)
 }
 
-// BuildReceipt returns the public form of the answer about key.
-func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, omitKey bool) *pollardv1.Receipt {
+// BuildReceipt returns the public form of the answer about key. suspendedShards affects only a refusal's message.
+func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, omitKey bool, suspendedShards []uint32) *pollardv1.Receipt {
 	public := &b.unused[0]
 	b.unused = b.unused[1:]
 	if !omitKey {
@@ -41,7 +42,7 @@ func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, o
 	public.Status, public.Shard = pollardv1.Status(answer.Status), uint32(answer.Shard)
 	public.Epoch, public.Height, public.Number = uint64(answer.Epoch), uint64(answer.Height), uint64(answer.Number)
 	if answer.Status == receipt.StatusRefused {
-		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
+		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer, suspendedShards)
 		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
 	} else if answer.IsEscrow {
 		public.Reason, public.Message = "in_escrow", "the amount is in escrow, and the outcome of its linked group is not known yet"
@@ -76,7 +77,7 @@ func (b *ReceiptBuilder) FormatID(id *block.OperationID) string {
 }
 
 // describeRefusal returns constant text for a temporary refusal, so that shedding load is cheap.
-func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
+func describeRefusal(key *block.Key, answer *receipt.Receipt, suspendedShards []uint32) string {
 	switch answer.Refusal {
 	case receipt.RefusalConflict:
 		if answer.Account != 0 {
@@ -111,6 +112,9 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	case receipt.RefusalDiskFull:
 		return "the shard's disks are nearly full"
 	case receipt.RefusalUnavailable:
+		if slices.Contains(suspendedShards, uint32(answer.Shard)) {
+			return "the shard has lost blocks, and is suspended until an operator runs 'pollard cluster reopen-shard'"
+		}
 		return "the shard has no leader, is suspended or cannot read its disk or the history location, the orderers have no majority, " +
 			"the payer's earlier debits or a linked transfer were not ordered in time, or the outcome depends on an expiry while their clocks are behind ledger time"
 	default:

@@ -42,7 +42,8 @@ func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T
 		}
 		return count
 	})
-	if chain.GetActiveVersion(s.ledger.GetConfig()) < version.V5 {
+	config := s.ledger.GetConfig()
+	if chain.GetActiveVersion(config) < version.V5 {
 		parse = requireLocalGroups(s, parse)
 	}
 	if transfers, areTransfers := any(elements).([]*pollardv1.Transfer); areTransfers && omitKeys && admittedCount == 0 {
@@ -50,6 +51,7 @@ func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T
 	} else {
 		b, operations = convert.ParseBatch(s.ledger.ShardCount, elements, authorizeParser(ctx, s, parse), admittedCount, denial)
 	}
+	b.SuspendedShards = config.GetSuspendedShards()
 	s.countRefusals(b.Refusals)
 	return b, operations
 }

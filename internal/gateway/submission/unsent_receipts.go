@@ -122,7 +122,7 @@ func (b *responseBuilder) appendReceipts(batch *streamBatch, updates []receipt.U
 	}
 	for index := range updates {
 		update := &updates[index]
-		b.receipts = append(b.receipts, b.converter.BuildReceipt(&batch.Keys[update.Index], &update.Receipt, batch.omitKeys))
+		b.receipts = append(b.receipts, b.converter.BuildReceipt(&batch.Keys[update.Index], &update.Receipt, batch.omitKeys, batch.SuspendedShards))
 		b.indexes, b.last = append(b.indexes, batch.Indexes[update.Index]), append(b.last, update.Last)
 	}
 }
