@@ -42,6 +42,8 @@ In the end, every check found all 63 balances equal to the wallet's records, so 
 | --- | --- | --- |
 | Lost blocks | **Following the page lost three final refunds.** Their payments were `partly_lost`, so each resend was rejected as `payment_not_found`, and the page allowed a new ID only in two other cases | Every payment whose resend is rejected is paid as a transfer. That made the balances right |
 | Lost blocks | "Resend the other operations" included lost rejections, which could then pay, and sweeps, which could pay another amount. Found by reading | Rejections are cancelled, and a sweep is resent as a transfer, as after a restore |
+| Lost blocks | **Following the page paid twice.** A lost account's payment to another shard is kept, but an ID belongs to its payer, so its resend from the new account paid again. Found by reading, and reproduced on a real cluster | Such a payment is not resent. The closed account's balance or debt moves to the new one |
+| A suspended shard | Its refusal had the general message of `unavailable`, which lists every possible cause | It names the loss and `reopen-shard` |
 | Lost processes | The cut had moved the warning about lost payments behind the command. Its last step also lacked a restore's rules for cancellations and sweeps | The warning comes first, and the step links to those rules |
 | `recover --discard-lost-blocks` | For an unmounted location it advised only a restore, which loses the later blocks of every shard | It first advises checking the mount |
 | Sinks | A sum over `pollard_entries` lacks the opening balance, so the treasury differed by the whole supply. The column to sum was not named | Both are stated |
@@ -54,4 +56,5 @@ The comparison of the runbook and `backup.md` with commit 563c26b6 found one mor
 ## Not changed
 
 - If a directory location disappears, the uploader creates it again and writes a chunk there before it notices. On an unmounted mount point, that file stays on the local disk. `status` reports the fault.
-- A suspended shard refuses payments with the general message of `unavailable`, which lists every possible cause. `status` names the right one.
+  No manifest lists that chunk, because each needs its predecessor in the same directory. If the mount returns between the two writes, the location lacks a chunk until the next read-back has it uploaded again, and expiry waits for that.
+  Creating the root only at a location's start would not help, since a mount point exists while it is unmounted.
