@@ -2,9 +2,12 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -25,12 +28,36 @@ func (s *Service) limitToSurviving(first, last block.Height) (block.Height, erro
 		switch {
 		case lostRange.Last < max(first, lostRange.First):
 		case lostRange.First <= first:
-			return 0, connect.Errorf(connect.CodeDataLoss, "%v: start at height %d", lostRange, lostRange.Last+1)
+			return 0, newLostRangeError(lostRange)
 		default:
 			return min(last, lostRange.First-1), nil
 		}
 	}
 	return last, nil
+}
+
+// newLostRangeError has the height after lostRange in its message, and as a detail of type google.protobuf.UInt64Value.
+func newLostRangeError(lostRange location.LostRange) error {
+	detail, err := connectproto.NewErrorDetail(wrapperspb.UInt64(uint64(lostRange.Last + 1)))
+	if err != nil {
+		return err
+	}
+	return connect.Errorf(connect.CodeDataLoss, "%v: start at height %d", lostRange, lostRange.Last+1).WithDetail(detail)
+}
+
+// GetHeightAfterLoss returns the first height after the lost range that a node's err reports, or 0 for any other error.
+func GetHeightAfterLoss(err error) uint64 {
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	if !isRefusal || refusal.Code() != connect.CodeDataLoss {
+		return 0
+	}
+	for _, detail := range refusal.Details() {
+		message, _ := connectproto.UnmarshalErrorDetail(detail) // A detail of an unknown type is not the height.
+		if height, isHeight := message.(*wrapperspb.UInt64Value); isHeight {
+			return height.GetValue()
+		}
+	}
+	return 0
 }
 
 // mayLackIndex reports whether the replicas may be unable to find the block at height, although the location has it. A repair

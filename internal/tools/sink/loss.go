@@ -4,19 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/history"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
-
-// continuationPattern matches the feed's data_loss error, which has the height only in its message.
-var continuationPattern = regexp.MustCompile(`start at height (\d+)`)
 
 // Loss is a discontinuity of the feed. It stops the sink unless Options.AcceptedLosses has its Name.
 type Loss struct {
@@ -87,12 +83,8 @@ func (r *runner) recoverFromRefusal(ctx context.Context, refusal error) error {
 		}
 		return r.commit(ctx, Transaction{Checkpoint: next})
 	}
-	if match := continuationPattern.FindStringSubmatch(refusal.Error()); match != nil && connect.CodeOf(refusal) == connect.CodeDataLoss {
-		nextHeight, err := strconv.ParseUint(match[1], 10, 64)
-		if err != nil {
-			return PermanentError{refusal}
-		}
-		return newLoss("history-"+match[1], fmt.Sprintf("the ledger's history has expired or is lost, so heights %d to %d cannot be delivered (%v)",
+	if nextHeight := history.GetHeightAfterLoss(refusal); nextHeight != 0 {
+		return newLoss(fmt.Sprintf("history-%d", nextHeight), fmt.Sprintf("the ledger's history has expired or is lost, so heights %d to %d cannot be delivered (%v)",
 			checkpoint.Height+1, nextHeight-1, refusal), checkpoint.moveTo(nextHeight-1, generation))
 	}
 	return PermanentError{fmt.Errorf("the feed cannot continue above height %d: %w", checkpoint.Height, refusal)}
