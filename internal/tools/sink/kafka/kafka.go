@@ -72,6 +72,8 @@ type session struct {
 	checkpointTopic string
 	partitionCount  int
 	topicID         uuid.UUID
+	// buffers has one element for each chunk of a transaction. The producer has released their records once a commit succeeds.
+	buffers []*recordBuffer
 }
 
 // getRetryTimeout forbids the resend of a commit. Before Kafka 4, the first request could arrive after the second, and commit a
@@ -248,7 +250,9 @@ func (s *session) Commit(ctx context.Context, transaction sink.Transaction) erro
 func (s *session) produceRecords(ctx context.Context, transaction sink.Transaction) error {
 	firstError := kgo.AbortingFirstErrPromise(s.producer)
 	produce := func(records []kgo.Record) {
+		now := time.Now() // Produce would read the clock for each record.
 		for index := range records {
+			records[index].Timestamp = now
 			s.producer.Produce(ctx, &records[index], firstError.Promise())
 		}
 	}
@@ -261,7 +265,11 @@ func (s *session) produceRecords(ctx context.Context, transaction sink.Transacti
 	}
 	var chunks []func() ([]kgo.Record, error)
 	for events := range slices.Chunk(transaction.Events, encodingEventCount) {
-		getRecords := sync.OnceValues(func() ([]kgo.Record, error) { return buildRecords(events, s.topic, s.partitionCount) })
+		if len(chunks) == len(s.buffers) {
+			s.buffers = append(s.buffers, new(recordBuffer))
+		}
+		buffer := s.buffers[len(chunks)]
+		getRecords := sync.OnceValues(func() ([]kgo.Record, error) { return buffer.buildRecords(events, s.topic, s.partitionCount) })
 		chunks = append(chunks, getRecords)
 		go func() { _, _ = getRecords() }() // The next loop takes the results in order.
 	}

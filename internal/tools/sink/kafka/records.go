@@ -52,10 +52,16 @@ func appendValue(buffer []byte, event sink.Event) ([]byte, error) {
 	return append(buffer, '}'), err
 }
 
+// recordBuffer has the memory of buildRecords.
+type recordBuffer struct {
+	records []kgo.Record
+	bytes   []byte
+}
+
 // buildRecords returns, in the order of events, one record for each account of each event. KIND_LOST_BLOCKS goes to every
-// partition.
-func buildRecords(events []sink.Event, topic string, partitionCount int) ([]kgo.Record, error) {
-	records, buffer := make([]kgo.Record, 0, 2*len(events)), make([]byte, 0, expectedEventBytes*len(events))
+// partition. It overwrites the records of the previous call.
+func (b *recordBuffer) buildRecords(events []sink.Event, topic string, partitionCount int) ([]kgo.Record, error) {
+	records, buffer := slices.Grow(b.records[:0], 2*len(events)), slices.Grow(b.bytes[:0], expectedEventBytes*len(events))
 	partitioner := kgo.StickyKeyPartitioner(nil).ForTopic(topic)
 	var accounts []uint64
 	for _, event := range events {
@@ -79,6 +85,7 @@ func buildRecords(events []sink.Event, topic string, partitionCount int) ([]kgo.
 			record.Partition = int32(partitioner.Partition(record, partitionCount))
 		}
 	}
+	b.records, b.bytes = records, buffer
 	return records, nil
 }
 
