@@ -14,9 +14,10 @@ type Destination interface {
 	Open(ctx context.Context) (Session, Checkpoint, error)
 }
 
-// Session is one connection to a Destination. After any error, the caller only closes it.
+// Session is the write access to a Destination. After any error, the caller only closes it.
 type Session interface {
-	// Commit stores all of transaction or nothing. After an error, only the next Open shows which.
+	// Commit stores all of transaction, or its events up to one of its Boundaries with that checkpoint, or nothing. After an
+	// error, only the next Open shows which.
 	Commit(ctx context.Context, transaction Transaction) error
 	Close()
 }
@@ -26,6 +27,14 @@ type Transaction struct {
 	// Loss, if set, withdraws the stored events from its FromHeight on.
 	Loss       *Loss
 	Events     []Event
+	Checkpoint Checkpoint
+	// Boundaries are in ascending order. A transaction with a Loss has none.
+	Boundaries []Boundary
+}
+
+// Boundary is the checkpoint that follows the first EventCount events of a Transaction.
+type Boundary struct {
+	EventCount int
 	Checkpoint Checkpoint
 }
 

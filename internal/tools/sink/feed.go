@@ -95,6 +95,7 @@ func (r *runner) commitBatch(ctx context.Context, batch []queuedResponse) error 
 			transaction.Events, transaction.Checkpoint.Height = append(transaction.Events, Event{TransferEvent: event}), event.GetHeight()
 		}
 		transaction.Checkpoint.Cursor, transaction.Checkpoint.Generation = response.GetCursor(), response.GetGeneration()
+		transaction.Boundaries = append(transaction.Boundaries, Boundary{EventCount: len(transaction.Events), Checkpoint: transaction.Checkpoint})
 	}
 	if transaction.Checkpoint.Cursor != r.checkpoint.Cursor {
 		if err := r.assets.fillAssets(ctx, transaction.Events, transaction.Checkpoint.Generation); err != nil {

@@ -20,6 +20,10 @@ import (
 const (
 	connectTimeout = 10 * time.Second
 	closeTimeout   = time.Second
+	// maxConnectionCount is the number of backends that insert at once. One is limited by its cache misses in the accounts' indexes.
+	maxConnectionCount = 4
+	// tooManyConnections is the SQLSTATE of a role, database or server at its connection limit.
+	tooManyConnections = "53300"
 
 	// terminateWriters ends an open transaction of an earlier sink. If that process is paused or cut off during its COPY, no
 	// timeout of the server would release its lock.
@@ -54,8 +58,8 @@ func New(url string) (*Destination, error) {
 }
 
 type session struct {
-	connection *pgx.Conn
-	id         uuid.UUID
+	connections []*pgx.Conn
+	id          uuid.UUID
 	// checkpoint is the stored JSON.
 	checkpoint string
 }
@@ -67,8 +71,8 @@ func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, 
 	if err != nil {
 		return nil, checkpoint, classifyError(err)
 	}
-	s := &session{connection: connection, id: uuid.New()}
-	err = s.runTransaction(ctx, func(tx pgx.Tx) error {
+	s := &session{connections: []*pgx.Conn{connection}, id: uuid.New()}
+	err = runTransaction(ctx, connection, func(tx pgx.Tx) error {
 		// SQL_ASCII stores any bytes.
 		if encoding := connection.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 			return sink.PermanentError{Cause: fmt.Errorf("the database has the encoding %s, expected UTF8: a reference may have any character", encoding)}
@@ -76,18 +80,38 @@ func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, 
 		if err := createSchema(ctx, tx); err != nil {
 			return err
 		}
-		// The row lock waits for a commit whose outcome an earlier session did not learn.
+		// The lock waits for a commit whose outcome an earlier session did not learn. A later transaction of that one sees the new ID.
+		if _, err := tx.Exec(ctx, `LOCK pollard_checkpoint IN SHARE ROW EXCLUSIVE MODE`); err != nil {
+			return err
+		}
 		err := tx.QueryRow(ctx, `UPDATE pollard_checkpoint SET session = $1 RETURNING checkpoint, checkpoint::text`, s.id).Scan(&checkpoint, &s.checkpoint)
 		if errors.Is(err, pgx.ErrNoRows) {
 			return sink.PermanentError{Cause: errors.New("pollard_checkpoint has no row, so the position of pollard_events is unknown: use a new schema")}
 		}
 		return err
 	})
+	if err == nil {
+		err = s.addConnections(ctx, d.config)
+	}
 	if err != nil {
 		s.Close()
 		return nil, checkpoint, err
 	}
 	return s, checkpoint, nil
+}
+
+// addConnections stops at maxConnectionCount, or at the server's limit.
+func (s *session) addConnections(ctx context.Context, config *pgx.ConnConfig) error {
+	for len(s.connections) < maxConnectionCount {
+		connection, err := pgx.ConnectConfig(ctx, config)
+		if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverError.Code == tooManyConnections {
+			break
+		} else if err != nil {
+			return classifyError(err)
+		}
+		s.connections = append(s.connections, connection)
+	}
+	return nil
 }
 
 // createSchema also ends the open transactions of earlier sessions.
@@ -108,53 +132,18 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
-func (s *session) Commit(ctx context.Context, transaction sink.Transaction) error {
-	return s.runTransaction(ctx, func(tx pgx.Tx) error {
-		// The checkpoint differs if a connection pooler has moved to a standby that lacks the last commits.
-		err := tx.QueryRow(ctx, `UPDATE pollard_checkpoint SET checkpoint = $1 WHERE session = $2 AND checkpoint::text = $3 RETURNING checkpoint::text`,
-			transaction.Checkpoint, s.id, s.checkpoint).Scan(&s.checkpoint)
-		if errors.Is(err, pgx.ErrNoRows) {
-			return errors.New("pollard_checkpoint has changed outside this session")
-		} else if err != nil {
-			return err
-		}
-		if transaction.Loss != nil {
-			return removeEvents(ctx, tx, transaction.Loss)
-		}
-		return copyEvents(ctx, tx, transaction.Events)
-	})
-}
-
-func removeEvents(ctx context.Context, tx pgx.Tx, loss *sink.Loss) error {
-	_, err := tx.Exec(ctx, fmt.Sprintf(`WITH removed AS (DELETE FROM pollard_events WHERE height >= $1 RETURNING *)
-		INSERT INTO pollard_removed_events (loss, %[1]s) SELECT $2, %[1]s FROM removed`, strings.Join(listColumnNames(), ", ")), loss.FromHeight, loss.Name)
-	return err
-}
-
-func copyEvents(ctx context.Context, tx pgx.Tx, events []sink.Event) error {
-	if len(events) == 0 {
-		return nil
-	}
-	row := make([]any, len(columns))
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"pollard_events"}, listColumnNames(), pgx.CopyFromSlice(len(events), func(eventIndex int) ([]any, error) {
-		for index, column := range columns {
-			row[index] = column.getValue(events[eventIndex])
-		}
-		return row, nil
-	}))
-	return err
-}
-
-func (s *session) runTransaction(ctx context.Context, run func(pgx.Tx) error) error {
+func runTransaction(ctx context.Context, connection *pgx.Conn, run func(pgx.Tx) error) error {
 	// The timeout releases the locks of a process that is paused between two statements.
 	const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '10s'`
-	return classifyError(pgx.BeginTxFunc(ctx, s.connection, pgx.TxOptions{BeginQuery: begin}, run))
+	return classifyError(pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: begin}, run))
 }
 
 func (s *session) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	_ = s.connection.Close(ctx) // The server rolls back whatever is open.
+	for _, connection := range s.connections {
+		_ = connection.Close(ctx) // The server rolls back whatever is open.
+	}
 }
 
 func classifyError(err error) error {

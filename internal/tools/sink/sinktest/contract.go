@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/tools/sink"
 )
 
@@ -38,12 +39,16 @@ func CheckDestination(t *testing.T, server Server) {
 
 // MeasureDestination commits b.N full batches, and reports the rate without the time that generates them.
 func MeasureDestination(b *testing.B, server Server) {
-	const batchEventCount = 32_768
+	const batchEventCount, blockEventCount = 32_768, 4096
 	session, _ := OpenSession(b, server.NewDestination(b))
 	b.ReportAllocs()
-	for height := uint64(1); b.Loop(); height++ {
+	for height := uint64(1); b.Loop(); {
 		b.StopTimer()
-		transaction := NewTransaction(NewPayments(height, batchEventCount)...)
+		var events []*pollardv1.TransferEvent
+		for ; len(events) < batchEventCount; height++ {
+			events = append(events, NewPayments(height, blockEventCount)...)
+		}
+		transaction := NewTransaction(events...)
 		b.StartTimer()
 		RequireNoError(b, session.Commit(b.Context(), transaction))
 	}

@@ -73,13 +73,16 @@ func OpenSession(t testing.TB, destination sink.Destination) (sink.Session, sink
 	return session, checkpoint
 }
 
-// NewTransaction returns a transaction whose checkpoint follows events.
+// NewTransaction returns a transaction whose checkpoint follows events, with a boundary after each earlier block.
 func NewTransaction(events ...*pollardv1.TransferEvent) sink.Transaction {
 	transaction := sink.Transaction{Checkpoint: sink.Checkpoint{ChainID: "chain", Epoch: 1, FirstHeight: 1}}
-	for _, event := range events {
-		transaction.Events, transaction.Checkpoint.Height = append(transaction.Events, sink.Event{TransferEvent: event, Asset: "PHP"}), event.GetHeight()
+	for index, event := range events {
+		if index > 0 && event.GetHeight() != transaction.Checkpoint.Height {
+			transaction.Boundaries = append(transaction.Boundaries, sink.Boundary{EventCount: index, Checkpoint: transaction.Checkpoint})
+		}
+		transaction.Events = append(transaction.Events, sink.Event{TransferEvent: event, Asset: "PHP"})
+		transaction.Checkpoint.Height, transaction.Checkpoint.Cursor = event.GetHeight(), fmt.Sprint("cursor-", event.GetHeight())
 	}
-	transaction.Checkpoint.Cursor = fmt.Sprint("cursor-", transaction.Checkpoint.Height)
 	return transaction
 }
 
