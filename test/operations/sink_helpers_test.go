@@ -46,7 +46,7 @@ func startSink(t *testing.T, cluster *harness.Cluster, server sinktest.Server, f
 	return process
 }
 
-func (p sinkProcess) readLog(t *testing.T) string {
+func (p sinkProcess) readLog(t testing.TB) string {
 	t.Helper()
 	output, err := os.ReadFile(p.LogFile)
 	harness.RequireNoError(t, err)
@@ -54,7 +54,7 @@ func (p sinkProcess) readLog(t *testing.T) string {
 }
 
 // waitForLog returns the first match of pattern, with its groups.
-func (p sinkProcess) waitForLog(t *testing.T, pattern string) (match []string) {
+func (p sinkProcess) waitForLog(t testing.TB, pattern string) (match []string) {
 	t.Helper()
 	harness.WaitUntil(t, func() error {
 		match = regexp.MustCompile(pattern).FindStringSubmatch(p.readLog(t))
