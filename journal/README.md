@@ -321,6 +321,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A shard that loses its majority in phase 2 of a move was not repaired](shard-stuck-after-a-swap.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md) **(open)**
+- [A node that is short of CPU time keeps its shards](starved-node.md) **(open)**
 
 ### Disks and stores
 

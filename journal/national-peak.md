@@ -154,3 +154,15 @@ one node, prover and generator in each region, and five orderers, which is 80 co
 
 The first attempt emptied the node after only 200 s. We had overlooked that a replica replays its blocks unless it lacks over 2,048, so it copied no state. It replayed about 870 blocks of each shard, and led its three shards again 28 to 35 s after its start.
 Nothing was refused in those 330 s, and the final p99 was 1,043 ms in single calls and 1,314 in batches. The second attempt empties it after 560 s.
+
+**The second attempt met another fault.** From its 400th second on, the host withheld 50 to 72% of the time of the node that was to be emptied, [and that node kept its shards](starved-node.md). No answer was wrong. This cluster had been
+calibrated on a busy machine, so its proofs had only 171,791 iterations.
+
+| After the emptied node's start, with a third of its CPU time | |
+| --- | --- |
+| The eight copies begin | 13 to 20 s, after it has computed the genesis |
+| The first state is installed; the last | **59 s; 99 s**, against a goal of 60 |
+| The histories begin | 119 s, after all states |
+| The typical second's p99 in single calls, once the backlog had drained | 790 to 1,020 ms, against 710 to 900 before the 400th second |
+
+So the goal is missed on that machine, and a healthy one is unmeasured. The two small borrowings used 29 core-hours.
