@@ -56,6 +56,9 @@ All 21 passed on e2740b02. Without the scenario of lost blocks, they had:
 | Groups; those across shards; diversions | 8,396; 4,031; 2,021 |
 | Calls of the two floods; those that were shed | 544,098; 50,403 |
 
+Another 23 runs on later commits up to 02ae9118 found nothing. They added an interrupted recovery, and backlogs of 4,800 events for the sink's concurrent inserts.
+One of them reported the correct refusal of a payment to its own payer, which the workload had sent by mistake.
+
 ## What it found
 
 No loss, no wrong balance and no wrong outcome. Four behaviours were missing from the schema's comments, which now have them:
@@ -77,4 +80,4 @@ No loss, no wrong balance and no wrong outcome. Four behaviours were missing fro
 ## Not covered
 
 gRPC and the stream except through the SDK, the TypeScript SDK, load balancers, tokens' scopes and revocation, evidence, Kafka, Kubernetes, restores, power loss, damaged files, wrong clocks, midnight, and the peak's rate.
-The bound of the proof backlog was not measured. Dropped acceptances were rare: 29 receipts.
+The bound of the proof backlog was not measured. Dropped acceptances were rare, with 29 receipts, and the checker allows them in planned changes too.
