@@ -26,7 +26,7 @@ Every failure closes the session and starts again at `Open`, so a commit with an
 On a 32-core AMD EPYC, with PostgreSQL 15 at its defaults, fsync included, on a Unix socket, and three `kfake` brokers with 6 partitions. Each cell has all three runs, in thousands of events/s.
 `go test ./internal/tools/sink/... -run '^$' -bench Commit` commits batches of 32,768 payments among a million accounts, a fifth of them to ten merchants. The variants were temporary edits.
 
-**PostgreSQL**, 20 batches. One backend does all the work, so the goal allows it 16.7 µs a row. Its floor is the heap and the primary key, 4.5 µs. The sink's encoding takes 3.7 µs, on another core.
+**PostgreSQL**, 20 batches. At first one backend did all the work, so the goal allows it 16.7 µs a row. Its floor is the heap and the primary key, 4.5 µs. The sink's encoding takes 3.7 µs, on another core.
 
 | Variant | Rate | Median for a row |
 | --- | --- | --- |
@@ -37,7 +37,6 @@ On a 32-core AMD EPYC, with PostgreSQL 15 at its defaults, fsync included, on a 
 
 The indexes of payer and payee cost 10.6 µs, and keep the sink at or just below its goal. They stay, since an account's history is the table's main use: it takes 2.4 ms among 2 million rows.
 A row has 134 bytes, and 142 more in indexes. The guess that the default 128 MB of buffers was the cause was wrong: on 4 busy cores, 2 GB and a larger WAL changed 50, 60, 65 to 55, 65, 65.
-Several connections would need two-phase commit, which PostgreSQL disables by default.
 
 **Kafka**, 40 batches. A payment makes two records. By a profile, an event takes 1.3 µs to encode, 0.6 to enqueue and 1.8 to batch and compress. The goal allows 2 µs, and only the enqueueing
 must be serial, which gives a floor of 0.6 µs.
@@ -53,7 +52,7 @@ must be serial, which gives a floor of 0.6 µs.
 
 Protobuf gains nothing once the encoding is parallel, so the values are JSON, which every consumer reads.
 
-**End to end, both goals are missed.** `pollard bench --rate 200000 --duration 10s --skew 0.99` filled a local cluster of 4 shards and a million accounts, and then a new sink copied those 2 million events.
+**End to end, that first version missed both goals.** `pollard bench --rate 200000 --duration 10s --skew 0.99` filled a local cluster of 4 shards and a million accounts, and then a new sink copied those 2 million events.
 The time includes its start. The host was contended: in runs of about 60 s, the 32 cores waited 75 to 151 s for it in total.
 
 | Sink | Rate | The sink's CPU time for an event | Peak memory |
@@ -61,7 +60,69 @@ The time includes its start. The host was contended: in runs of about 60 s, the 
 | PostgreSQL | 43, 54, 57 | 7 to 8 µs | 240 MB |
 | Kafka | 325, 373, 422 | 9 to 10 µs | 380 MB |
 
-Whether the feed's single stream or the sink limits the Kafka figure is not known.
+### Tuning
+
+The next figures are from 7 cores of a busy machine, where the same work took up to twice the CPU time from one minute to the next. Variants ran in turn or side by side.
+`go test ./test/operations -run '^$' -bench Sinks -benchtime 1x` measures end to end.
+
+**PostgreSQL's indexes.** One backend copied prepared files of 32,768 rows. A third of its time is the descent of B-trees, mostly comparisons on pages that are not in the CPU's cache.
+It was on the CPU for over 90% of a typical run, so larger batches, or more overlap with reading and encoding, have little to gain.
+The cells have its CPU time for a row in each successive million rows, and a semicolon separates runs.
+
+| Indexes of accounts | µs for a row | `pollard_entries`: a shopper; a merchant with 70,000 rows | Verdict |
+| --- | --- | --- | --- |
+| **`(account, height)`** | 17, 18, 22; 12, 13, 17; 11, 15, 24 | 0.5–1.5 ms; 350–550 ms | Kept |
+| `(account)`, deduplicated | 16, 16, 16; 10, 12, 18 | 0.4–1.2 ms; 400–800 ms | 28% less index, and faster once the wider ones outgrow the buffers. But a merchant's recent entries take 40–50 ms instead of 5–17, and a smaller merchant's 9–30 ms instead of 0.5–1.7 |
+| The same, with each batch sorted by payer | 11, 14, 20, and with batches of 262,144: 12, 18, 23 | | Slower than the unsorted 10, 12, 18 beside it |
+| One GIN index of an array of all accounts, 4 MB pending list | 15, 15, 13 | 0.7–1.5 ms; 470–590 ms | `WHERE from_account = 5` has no index |
+| The same, 64 MB | 9, 19, 7 | 83–138 ms; 620–1,010 ms | Every query scans the list |
+| `btree_gin` of both columns, 4 MB | 10, 10, 11 | 1.3 ms; 260–390 ms | An extension, and in PostgreSQL 15 `= 5` scans the table unless it is `5::bigint` |
+| The same, 16 MB | 11, 11, 9 | 10 ms; 300–380 ms | The same |
+| None | 6, 4, 4 | 500–750 ms for both | The floor |
+
+Every cheaper index slows a query that users write, and the best gains about a third. So the schema is unchanged.
+
+**Several connections.** The guess that they need two-phase commit was wrong. The runner passes the checkpoint after each response, and the destination splits a batch there into up to four transactions.
+They insert concurrently. Each then waits for its predecessor's commit, updates the checkpoint and commits, so every state is a prefix of the feed with its checkpoint.
+
+- Each first locks both tables and checks its session, and `Open` takes a conflicting lock. A fenced sink would otherwise violate the primary key, which is a permanent error.
+- A part starts once its predecessor has its locks. A pooler or a queued `CREATE INDEX` could otherwise make an earlier part wait for a later one.
+- With a trigger on the table the parts run one after another, since it may depend on the order.
+
+| End to end, a million events | Rate | The sink's CPU time for an event |
+| --- | --- | --- |
+| One connection | 64, 65, 69 | 5.9–6.6 µs |
+| **Four** | 112, 116, 140 | 4.9–6.2 µs |
+| Four, with batches of 65,536 (one run) | 128 | 5.7 µs |
+
+**The rate falls as the table grows,** once the indexes exceed `shared_buffers`. These are the rates of each successive million rows, with uniform payers. Larger tables were not measured.
+
+| | Rate |
+| --- | --- |
+| One backend, 128 MB of buffers, two runs | 46, 43, 38, 32, 35, 42; 75, 48, 73, 74, 38, 35 |
+| One backend, 2 GB | 67, 71, 66, 64, 69, 78 |
+| Four, 128 MB, `BenchmarkCommit` | 126, 126, 111, 114, 93, 87 |
+
+So the buffers do matter: the first test of them had only 655,000 rows. The backend's system time for a row rises from 1–2 to 8–10 µs with 128 MB, and stays near 1 with 2 GB.
+
+**Kafka.** The feed is not the limit: one stream delivers 900, 1,281 and 1,685. The limit is the sequence within a transaction. In one slow run of 4.6 s, the committing goroutine spent 1.75 s enqueueing,
+1.55 s waiting for compression and the brokers, 0.8 s waiting for the encoding, 0.44 s starting and between transactions, and 0.09 s in `EndTxn`. A producer has one transaction at a time, so only the encoding could overlap the previous commit. That was not built.
+
+| End to end, 2 million events | Rate | The sink's CPU time for an event, µs |
+| --- | --- | --- |
+| The first version | 529, 610, 700 | 4.4, 4.5, 5.1 |
+| Reusing the records' memory | 592, 614, 680 | 3.5, 3.9, 4.1 |
+| One timestamp for each chunk | 642, 645, 652 | 4.1, 4.2, 4.9 |
+| No linger | 575, 595, 645 | 4.5, 4.6, 5.3 |
+| Batches of 131,072 | 631, 637, 678 | 4.1, 4.2, 5.4 |
+| **Reuse and the timestamp** | 583, 594, 597 | 3.5, 3.7, 4.2 |
+| Those, and no linger | 560, 637, 677 | 3.6, 4.0, 4.6 |
+| Those, and batches of 131,072 | 622, 707, 712 | 3.7, 4.0, 4.3 |
+| A second series: the first version | 568, 582, 603 | 5.6, 5.8, 6.1 |
+| A second series: **reuse and the timestamp** | 578, 714, 750 | 4.7, 4.9, 4.9 |
+
+The two kept changes save a sixth of the CPU time, and their gain in rate is within the noise. The first version also exceeds the goal here, at about half the CPU time of its earlier measurement,
+so that miss was probably the host's contention. Larger batches would quadruple a transaction's memory for a gain that these runs do not establish.
 
 ## Cost
 
