@@ -20,13 +20,13 @@ No answer was wrong. In the whole target, such nodes probably caused [the worst 
 Three local nodes with `GOMAXPROCS=2` on one core each, 8 shards, a million accounts, and 40,000 payments and 40,000 reads a second from `pollard bench`. A node needs 0.55 cores, and the p99 is 1.3 s.
 Then 20 busy loops share one node's core, which leaves it 0.13 to 0.17 cores. There are two outcomes:
 
-- **It keeps a shard.** In one run it handed over two and kept the third, whose p99 rose to 29 s. The shards of the other nodes stayed at 1.4 s.
-- **Its shards oscillate.** It hands them over, looks healthy without their load, and gets them back after the backoff. Each return costs a p99 of 3 to 4 s and up to 12,000 refusals.
+- **It keeps a shard.** In one of six runs it handed over two and kept the third, whose p99 rose to 29 s. The shards of the other nodes stayed at 1.4 s.
+- **Its shards oscillate.** In the others it hands them over, looks healthy without their load, and gets them back after the backoff. Each return costs a p99 of 2 to 4 s and up to 12,000 refusals.
 
 ## Cause
 
 **Nothing that a node reports measures its throughput.** Its [latency](failure-detection.md#slowness) is the highest of three minima, each of a short operation. A starved process runs at full speed between its stalls, so some sample
-in each window is fast. In the first run, with the values logged every 40 ticks for 27 s from the second handover:
+in each window is fast. In the run in which it kept a shard, with the values logged every 40 ticks for 30 s from the second handover:
 
 | Measure | Starved node | A peer |
 | --- | --- | --- |
@@ -35,7 +35,7 @@ in each window is fast. In the first run, with the values logged every 40 ticks 
 | Reported: save of a body | 11 to 27 ms, and twice 61 to 91 ms | Under 2 ms |
 | Mean proposal to the orderers | 143 ms | 19 ms |
 | Mean `replicate` stage | 363 ms | 10 ms |
-| Duration of 40 ticks | 1.3 to 4.0 s | 1.0 s |
+| Duration of 40 ticks | 1.3 to 4.1 s | 1.0 s |
 
 A handover needs about 53 ms for five consecutive ticks of the shard, and a return needs under about 35 ms for 5 s. Three details hide the stalls further:
 
@@ -48,3 +48,33 @@ A handover needs about 53 ms for five consecutive ticks of the shard, and a retu
 counts as stuck only after 40 ticks without a status. The wait was not divided further between that queue, the links and the routers. The separate machines' run has no such figures, since the restart reset that node's metrics.
 
 `TestKnownBugNodeWithAThirdOfItsCPUTimeIsSlow` stalls a simulated node for 200 of every 300 ms. It reports 0.3 ms and is never slow, while the same mean delay on every probe makes it slow.
+Why that leader handed over two shards and not the third is not established. Each shard decides on its own ticks, and a busy loop has fewer.
+
+## Workaround
+
+With 70,000 payments and 20,000 reads a second and 9 busy loops, the node had 0.28 cores. It got all three shards back and kept them, and each command was given once the p99 passed 8 s. One run each:
+
+| Action | p99 before the fault | At the action | From the second 5 s interval after it |
+| --- | --- | --- | --- |
+| `pollard cluster drain` | 1.3 s | 9.1 s | 1.0 to 1.4 s, without refusals |
+| SIGTERM | 1.7 s | 9.1 s | 1.7 to 2.2 s. The prover was short throughout, so `prover_wait` refusals began before the fault and continued |
+
+At the lower load, three drains and two stops ended the oscillation. A drain took at most 1.8 s. It was not tried with callers that can reach only the starved node.
+
+## A fix that was left out
+
+It added a fourth value to the reported latency, with no new message: eight times the lateness of the monitor's own ticks, as an exponential mean over 32 ticks, each counted as at most 250 ms. The test then passes.
+Alternating runs of 40 s, with the fault from the fifth second. The higher load shared the machine with other work, and 14 to 24% of it was refused with either version.
+
+| Load | Version | p99 of the run | Worst p99 of 5 s | Leader changes |
+| --- | --- | --- | --- | --- |
+| 40,000/s, 20 busy loops | Present | 2.7, 3.6, 2.3 s | 3.5, 4.4, 3.0 s | 14, 14, 15 |
+| | With the lateness | 2.0, 1.7, 2.4 s | 2.5, 2.0, 3.0 s | 15, 10, 9 |
+| 70,000/s, 9 busy loops | Present | 6.2, 3.2, 4.2 s | 9.0, 3.7, 4.9 s | 5, 10, 14 |
+| | With the lateness | 2.5, 2.9, 2.9 s | 2.9, 3.4, 4.0 s | 15, 17, 15 |
+
+It shortens each bad period, but **the shards still return**: without them the node needs little CPU, and its ticks are on time. For the same reason, a node that is merely the busiest would pass its load to a peer, which would
+then be the late one. Nothing that the nodes exchange says whether a peer could carry the load, and that case was not measured. The factor of eight was a guess. A safe rule needs each node's spare CPU time in the heartbeat, which is a protocol change.
+
+**With all three nodes starved** by 12 busy loops each, in one run of 30 s per version, the present code moved three leaders and had a p99 of 29 s. With the lateness it moved none, at 12 s. So equal starvation can already
+move leaders, and admission does not bound the latency under it. One run does not show that the lateness is safe.
