@@ -169,6 +169,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [What separate machines showed](measuring-on-separate-machines.md)
 - [Measuring failover](measuring-failover.md)
 - [Earlier figures](earlier-figures.md)
+- [Release 5 against its goals](final-figures.md)
 - [Where the time goes at 60,000 transfers a second](where-the-time-goes.md)
 - [The national peak on separate machines](national-peak.md)
 

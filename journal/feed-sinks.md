@@ -124,6 +124,8 @@ So the buffers do matter: the first test of them had only 655,000 rows. The back
 The two kept changes save a sixth of the CPU time, and their gain in rate is within the noise. The first version also exceeds the goal here, at about half the CPU time of its earlier measurement,
 so that miss was probably the host's contention. Larger batches would quadruple a transaction's memory for a gain that these runs do not establish.
 
+One run of `BenchmarkSinks` on an idle machine of 32 cores gave 968,000 events/s for the feed alone, 740,000 for Kafka and 148,000 for PostgreSQL, at 4.2 and 4.7 µs of the sink's CPU time.
+
 ## Cost
 
 The binary grew from 61.2 to 73.3 MB. One build with an empty cache took 420 s of CPU time instead of 357, and 41 s instead of 38 on 32 cores.
