@@ -68,6 +68,14 @@ No loss, no wrong balance and no wrong outcome. Four behaviours were missing fro
 - After lost blocks, each kept credit of a split is a separate event with the same ID.
 - A feed's filter also matches a diversion's counterparty, and the payee of a hold that is captured with `credits`.
 
+## After the last fix
+
+All 21 scenarios ran again on e0042a3a, the last commit that changes the product, six at a time on 8 cores. Nineteen passed. The two others were faults of the check:
+
+- **Five resends of final transfers were answered `STATUS_ACCEPTED`,** which the checker forbade. Their node had been cut off just before it could learn that its blocks were ordered, and each receipt named the very block that was final.
+  [An isolated node cannot know more](resend-of-final-transfer-refused.md), and no outcome changed. The manual had mentioned only refusals, and now says this too. The checker allows such a receipt only for that block, and finds nothing else in the record.
+- **One of 33 falsifications went unnoticed:** a sweep that paid 1 less. The probable cause is that the model has only a lower bound for a sweep whose block also consumes credits. The unaltered record had no violation.
+
 ## Wrong guesses
 
 - The model first let a block consume its credits before its operations, and so doubted two correct rejections. A block can consume them later, so the model now uses both bounds.
