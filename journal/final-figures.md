@@ -79,3 +79,32 @@ Only the contended run with statements refused payments, 2,787. A page's p99 was
 - **Proofs of 1 s and 3 s.** One quiet run each on e0042a3a. Three earlier ones on e2740b02 had 40, 140 and 190 s, and 66, 224 and 404 s withheld. The last two with 3 s proofs refused 42% and 24%.
 - **The commands,** on 62e105ea and e2740b02, had 862, 260 and 523 s withheld. The peak beside `totals` had full profiles and a p99 of 23.4, 1.2 and 5.0 s, and the first run refused 14%. That run timed out in `watch`, which we had asked for more events than there were.
   Its leftover directory spoiled one more attempt. So `watch`, `backup` and `restore` have two runs, and no command has a quiet one. `audit` and `backup` took much longer than [the earlier 12 s and 2 s](earlier-figures.md#cost), which had other hosts and histories. We did not find out why.
+
+## Further runs, on 24de0e9c
+
+**Full profiles,** six pairs of a plain and a limited run in direct succession: 1.31, 1.35, **1.62**, 1.42, 1.43 and 1.40 times. With the three above, the median of nine is 1.43, and three exceed 1.5.
+
+**A killed node,** alternately with 563c26b6, which precedes [the early seal](returning-nodes.md#a-killed-node). No payment was refused.
+
+| | Withheld, s | Final p99, ms | Worst second | Proof p99 | Failed reads |
+| --- | --- | --- | --- | --- | --- |
+| Before | 104; 8; 29 | 898; 711; 763 | 1,041; 851; 910 | 581; 464; 517 | 113,195; 0; 0 |
+| Now | 33; 6; 2 | 753; 663; 642 | 844; 772; 783 | 490; 426; 406 | 6,235; 0; 0 |
+
+**The commands,** alternately with release 4, on 10 million imported accounts and about a million transfers. The host withheld 199 to 579 s in each run.
+
+| Seconds | Release 4 | Release 5 |
+| --- | --- | --- |
+| `audit` | 9.2; 4.9; 6.1 | **13.2; 6.7; 10.6** |
+| `backup` | 7.5; 5.9; 6.3 | 9.5; 5.6; 7.3 |
+| `export` | 5.0; 4.7; 4.7 | 4.6; 2.8; 4.4 |
+
+So the slow `backup` above probably came from the imported accounts and the host, since release 4 is as slow on such a ledger. `audit` took 1.4 to 1.7 times as long in every pair, which looks like a regression. It was not profiled.
+
+## Size
+
+| | Release 4 | Release 5 |
+| --- | --- | --- |
+| Words in the README and docs/ | 43,873 | 25,084 |
+| Words in the changelog | 5,234 | 2,443 |
+| Lines of Go in internal/, cmd/ and client/, without tests and generated code | 77,265 | 117,971 |
