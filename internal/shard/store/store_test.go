@@ -180,6 +180,11 @@ func TestReadsDuringCommitsOnRealDisk(t *testing.T) {
 	errClosed := errors.New("closed")
 	var commitBlocks func(remaining []testBlock)
 	commitBlocks = func(remaining []testBlock) {
+		// Close cancels a flush that waits for its slot, which parallel tests share. The last check needs a table.
+		if len(remaining) == 0 && s.flush.indexedNumber == 0 {
+			options.Loop.AfterFunc(time.Millisecond, func() { commitBlocks(nil) })
+			return
+		}
 		if len(remaining) == 0 {
 			s.Close(func() { options.Loop.Fail(errClosed) })
 			return
