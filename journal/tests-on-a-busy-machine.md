@@ -46,3 +46,8 @@ Keeping that one thread alive would have cured the case. Instead each child has 
 still waits for it. Holding that slot for 3 s reproduced the panic in 2 of 2 runs. The test now closes the store only after its first flush, and passes with the slot held. No assertion changed.
 
 The same run of `.ci/run`, the first on four lanes, took 26 minutes and not the estimated 20.
+
+## A signal that ended `initdb`
+
+The next run of the unit tests with the race detector failed once in the PostgreSQL sink's fixture. `initdb` has a parent-death signal, which Linux sends when the starting *thread* ends. A locked goroutine of a parallel test could take
+that thread and end it. With goroutines that keep doing so, 8 tests of one run failed. The fixture now locks its thread while `initdb` runs, and three such runs passed.

@@ -76,6 +76,9 @@ func StartPostgres(t testing.TB) *Postgres {
 		p.credential = &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
 	}
 	RequireNoError(t, os.WriteFile(filepath.Join(directory, "password"), []byte(Password), 0o644))
+	// Pdeathsig is sent when the starting thread ends, and another test's locked goroutine could otherwise end this one.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	if output, err := p.newCommand("initdb", "--username=wallet", "--pwfile=password", "--auth=scram-sha-256", "--encoding=UTF8", "--no-locale", "--no-sync").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
