@@ -22,9 +22,11 @@ const (
 	Format4
 	// Format5 adds tagged fields, and has the execution rules of cluster version 5.
 	Format5
+	// Format6 has the execution rules of cluster version 6.
+	Format6
 
 	// NewestFormat is the newest format that this release reads and writes.
-	NewestFormat = Format5
+	NewestFormat = Format6
 )
 
 // NewFormat returns the format whose encodings start with version.

@@ -10,12 +10,14 @@ const (
 	// on which the orderers activate Min before they serve a node.
 	Min = 4
 	// Max is the newest cluster version that this release understands. A new cluster starts in it.
-	Max = 5
+	Max = 6
 
 	// V4 is the first cluster version with block.Format4.
 	V4 = 4
-	// V5 is the first cluster version with the rules that the package comment lists.
+	// V5 is the first cluster version with block.Format5.
 	V5 = 5
+	// V6 is the first cluster version with the rules that the package comment lists.
+	V6 = 6
 )
 
 // release is set by scripts/release with -ldflags -X.
