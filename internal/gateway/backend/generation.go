@@ -15,9 +15,24 @@ var errSealed = connect.NewError(connect.CodeFailedPrecondition,
 // GetGeneration returns the value of a response's generation field.
 func (l *Ledger) GetGeneration() uint32 { return uint32(l.Chain.View().Generation()) }
 
+// KnowsGeneration reports whether CheckGeneration needs no ordering majority, and so does not block.
+func (l *Ledger) KnowsGeneration(generation *uint32) bool {
+	if generation == nil {
+		return true
+	}
+	_, isKnown := l.Chain.View().GetSharedHeight(block.Generation(*generation))
+	return isKnown
+}
+
 // CheckGeneration returns an error if height, which the caller learned in generation, means something else now. A nil
 // generation requires nothing.
-func (l *Ledger) CheckGeneration(generation *uint32, height uint64) error {
+func (l *Ledger) CheckGeneration(ctx context.Context, generation *uint32, height uint64) error {
+	// An unknown generation may be newer than the node's view. What a view says about a known one is permanent.
+	if !l.KnowsGeneration(generation) {
+		if _, err := l.NewViewChecker(ctx).ConfirmView(); err != nil {
+			return err
+		}
+	}
 	view := l.Chain.View()
 	if generation == nil || view.SharesHeight(block.Generation(*generation), block.Height(height)) {
 		return nil

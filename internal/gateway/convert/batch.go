@@ -35,8 +35,11 @@ func NewRefusalError(refusal receipt.Refusal, message string) *RefusalError {
 	return err
 }
 
-// NewElementError turns the error of a call into the refusal of one element.
+// NewElementError turns the error of a call into the refusal of one element. It returns nil and a *RefusalError unchanged.
 func NewElementError(err error) error {
+	if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal || err == nil {
+		return err
+	}
 	failure, isFailure := errors.AsType[*connect.Error](err)
 	if isFailure && (failure.Code() == connect.CodeInvalidArgument || failure.Code() == connect.CodeFailedPrecondition) {
 		return NewRefusalError(receipt.RefusalInvalid, failure.Message())

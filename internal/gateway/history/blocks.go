@@ -34,7 +34,7 @@ func (s *Service) ListBlocks(ctx context.Context, request *pollardv1.ListBlocksR
 			return nil, err
 		}
 	}
-	last, err := s.limitToSurviving(from, from+limit-1)
+	last, err := s.limitToSurviving(ctx, from, from+limit-1)
 	if err != nil {
 		return nil, err
 	}

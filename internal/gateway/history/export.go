@@ -32,7 +32,7 @@ const (
 
 // ExportAccounts implements LedgerService.
 func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportAccountsRequest, stream pollardv1connect.LedgerServiceExportAccountsServerStream) error {
-	if err := s.ledger.CheckGeneration(request.Generation, request.GetHeight()); err != nil {
+	if err := s.ledger.CheckGeneration(ctx, request.Generation, request.GetHeight()); err != nil {
 		return err
 	}
 	height, err := s.ledger.ResolveHeight(ctx, request.Height)

@@ -81,7 +81,7 @@ func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersR
 		return err
 	case request.FromHeight != nil:
 		f.height = block.Height(max(request.GetFromHeight(), 1) - 1)
-		if err := f.service.ledger.CheckGeneration(request.Generation, uint64(f.height)); err != nil {
+		if err := f.service.ledger.CheckGeneration(ctx, request.Generation, uint64(f.height)); err != nil {
 			return err
 		}
 		_, err = f.service.ledger.ReachHeight(ctx, fmt.Sprintf("fromHeight %d leaves a gap: height", request.GetFromHeight()), uint64(f.height))
@@ -91,7 +91,7 @@ func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersR
 	if err != nil {
 		return err
 	}
-	if _, err := f.service.limitToSurviving(f.height+1, f.height+1); err != nil {
+	if _, err := f.service.limitToSurviving(ctx, f.height+1, f.height+1); err != nil {
 		return err
 	}
 	f.chainHash, err = f.service.readChainHash(ctx, f.height)
@@ -128,7 +128,7 @@ func (f *feed) isHeartbeatDue() bool { return time.Since(f.sentAt) >= feedHeartb
 
 // sendBlocks sends the events of at least one block, and at most of those up to last.
 func (f *feed) sendBlocks(ctx context.Context, last block.Height) error {
-	last, err := f.service.limitToSurviving(f.height+1, last)
+	last, err := f.service.limitToSurviving(ctx, f.height+1, last)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,13 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 		return err
 	}
 	if entry.Header.Closures != "" && slices.ContainsFunc(list.events, isClosure) {
-		if err := f.waitForLeaders(ctx, entry.Height); err != nil {
+		if err := f.waitForLeaders(ctx, func(ctx context.Context) bool { return f.service.ledger.WaitForLeaders(ctx, entry.Height) }); err != nil {
+			return err
+		}
+	}
+	// The feed may have started above the closure, or its filter may omit that.
+	if accounts := listClosureFailureAccounts(list.events); len(accounts) > 0 {
+		if err := f.waitForLeaders(ctx, func(ctx context.Context) bool { return f.service.ledger.ConfirmClosures(ctx, accounts...) == nil }); err != nil {
 			return err
 		}
 	}
@@ -182,11 +188,21 @@ func isClosure(event *pollardv1.TransferEvent) bool {
 	return event.GetTransfer().GetKind() == pollardv1.Kind_KIND_CLOSE_ACCOUNT
 }
 
-// waitForLeaders sends the earlier events and heartbeats until the closures at height are confirmed.
-func (f *feed) waitForLeaders(ctx context.Context, height block.Height) error {
+// listClosureFailureAccounts returns the payer and the payee of each event that was rejected because one of them is closed.
+func listClosureFailureAccounts(events []*pollardv1.TransferEvent) (accounts []block.AccountID) {
+	for _, event := range events {
+		if event.GetStatus() == pollardv1.Status_STATUS_REJECTED && event.GetReason() == block.ResultAccountClosed.String() {
+			accounts = append(accounts, block.AccountID(event.GetTransfer().GetFrom()), block.AccountID(event.GetTransfer().GetTo()))
+		}
+	}
+	return slices.DeleteFunc(accounts, func(account block.AccountID) bool { return account == 0 })
+}
+
+// waitForLeaders sends the earlier events and heartbeats until an attempt of confirmClosures succeeds.
+func (f *feed) waitForLeaders(ctx context.Context, confirmClosures func(context.Context) bool) error {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, feedHeartbeatInterval)
-		isConfirmed := f.service.ledger.WaitForLeaders(attemptContext, height)
+		isConfirmed := confirmClosures(attemptContext)
 		if !isConfirmed {
 			<-attemptContext.Done()
 		}

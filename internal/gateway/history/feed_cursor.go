@@ -66,6 +66,12 @@ func (s *Service) resolveCursor(ctx context.Context, text string) (_ block.Heigh
 	if err != nil {
 		return 0, chainHash, err
 	}
+	// The node's view may still be that of the cursor's parent generation, with another block at the cursor's height.
+	if !s.ledger.KnowsGeneration(new(uint32(cursor.generation))) {
+		if _, err := s.ledger.NewViewChecker(ctx).ConfirmView(); err != nil {
+			return 0, chainHash, err
+		}
+	}
 	_, mismatch := s.ledger.ReachHeight(ctx, "the cursor's height", uint64(cursor.height))
 	if mismatch == nil {
 		if chainHash, err = s.readChainHash(ctx, cursor.height); err != nil || [cursorHashBytes]byte(chainHash[:]) == cursor.hashPrefix {

@@ -47,7 +47,7 @@ const (
 
 // GetChain implements LedgerService.
 func (s *Service) GetChain(ctx context.Context, request *pollardv1.GetChainRequest) (*pollardv1.GetChainResponse, error) {
-	if err := s.ledger.CheckGeneration(request.Generation, request.GetHeight()); err != nil {
+	if err := s.ledger.CheckGeneration(ctx, request.Generation, request.GetHeight()); err != nil {
 		return nil, err
 	}
 	height, err := s.ledger.ResolveHeight(ctx, request.Height)
@@ -92,7 +92,7 @@ func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawB
 	if err != nil {
 		return nil, err
 	}
-	if last, err = s.limitToSurviving(first, min(last, first+block.Height(limit)-1)); err != nil {
+	if last, err = s.limitToSurviving(ctx, first, min(last, first+block.Height(limit)-1)); err != nil {
 		return nil, err
 	}
 	records, err := s.readRecords(ctx, first, last, true)
@@ -173,7 +173,7 @@ func (s *Service) readChainHash(ctx context.Context, height block.Height) (block
 		return view.ChainHash, nil
 	case chain.GetColdHeight(view.Config): // The orderers keep that record.
 	default:
-		if _, err := s.limitToSurviving(height, height); err != nil {
+		if _, err := s.limitToSurviving(ctx, height, height); err != nil {
 			return block.Hash{}, err
 		}
 	}

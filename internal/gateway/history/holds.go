@@ -28,17 +28,18 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 	if holds.Limit, err = resolvePageLimit(ctx, request.GetLimit(), defaultHoldsLimit, query.MaxPageHolds); err != nil {
 		return nil, err
 	}
-	if holds.FirstSlot, err = decodeHoldsToken(s.ledger.Chain.View(), request); err != nil {
-		return nil, err
-	}
 	if err := admission.Reserve(ctx, int64(holds.Limit)*admission.ElementBytes); err != nil {
 		return nil, err
 	}
-	height, err := s.ledger.ReadCurrentHeight(ctx)
+	view, err := s.ledger.NewViewChecker(ctx).ConfirmView()
 	if err != nil {
 		return nil, err
 	}
-	if !s.ledger.Chain.View().HasAccount(account) && !account.IsSystem(s.ledger.ShardCount) {
+	if holds.FirstSlot, err = decodeHoldsToken(view.SharesHeight, request); err != nil {
+		return nil, err
+	}
+	height := view.Height
+	if !view.HasAccount(account) && !account.IsSystem(s.ledger.ShardCount) {
 		return nil, connect.Errorf(connect.CodeNotFound, "account %d does not exist at height %d", account, height)
 	}
 	answer, err := s.ledger.QueryShard(ctx, account.Shard(s.ledger.ShardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_Holds{Holds: holds}})
@@ -76,7 +77,7 @@ func formatHoldsToken(view *chain.View, account, slot uint64, height block.Heigh
 }
 
 // decodeHoldsToken returns the slot at which the page starts.
-func decodeHoldsToken(view *chain.View, request *pollardv1.ListHoldsRequest) (uint64, error) {
+func decodeHoldsToken(sharesHeight func(block.Generation, block.Height) bool, request *pollardv1.ListHoldsRequest) (uint64, error) {
 	token := request.GetPageToken()
 	if token == "" {
 		return 1, nil
@@ -87,7 +88,7 @@ func decodeHoldsToken(view *chain.View, request *pollardv1.ListHoldsRequest) (ui
 	height := block.Height(math.MaxUint64)                                                      // Without a height, only the current generation is known to share it.
 	_, _ = fmt.Sscanf(token, holdsTokenWithHeightFormat, &generation, &account, &slot, &height) // The comparison finds any damage.
 	isWellFormed := token == fmt.Sprintf(holdsTokenFormat, generation, account, slot) || token == fmt.Sprintf(holdsTokenWithHeightFormat, generation, account, slot, height)
-	if !isWellFormed || account != request.GetAccount() || slot == 0 || !view.SharesHeight(generation, height) {
+	if !isWellFormed || account != request.GetAccount() || slot == 0 || !sharesHeight(generation, height) {
 		return 0, connect.Errorf(connect.CodeInvalidArgument, "pageToken %.*q is damaged, or belongs to another account or to the time before a restore",
 			convert.MaxQuotedBytes, token)
 	}

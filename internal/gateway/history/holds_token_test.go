@@ -16,7 +16,7 @@ func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
 		formatHoldsToken(original, 7, 5, 10): true, formatHoldsToken(original, 7, 5, 11): false, formatHoldsToken(original, 8, 5, 10): false,
 		"v1-3-7-5": true, "v1-0-7-5": false, "v1-3-7-5-": false, "v1-3-7-5x": false, "v1-3-7-0": false,
 	} {
-		if slot, err := decodeHoldsToken(restored, &pollardv1.ListHoldsRequest{Account: 7, PageToken: token}); (err == nil && slot == 5) != isValid {
+		if slot, err := decodeHoldsToken(restored.SharesHeight, &pollardv1.ListHoldsRequest{Account: 7, PageToken: token}); (err == nil && slot == 5) != isValid {
 			t.Errorf("token %q gives slot %d and error %v, expected validity %t", token, slot, err, isValid)
 		}
 	}

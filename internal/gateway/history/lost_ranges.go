@@ -9,31 +9,47 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // maxColdBodyReads limits the concurrent reads of the location for one call.
 const maxColdBodyReads = 32
 
 // limitToSurviving returns the last height up to last that no lost block separates from first. It fails with data_loss, which no
-// client retries, if first itself is lost. The nodes still have what the location has lost above the archived height.
-func (s *Service) limitToSurviving(first, last block.Height) (block.Height, error) {
-	config := s.ledger.Chain.View().Config
-	for _, lost := range config.GetHistory().GetLostRanges() {
-		lostRange := location.LostRange{First: block.Height(lost.GetFirstHeight()), Last: block.Height(min(lost.GetLastHeight(), config.GetArchivedHeight()))}
-		switch {
-		case lostRange.Last < max(first, lostRange.First):
-		case lostRange.First <= first:
-			return 0, newLostRangeError(lostRange)
-		default:
-			return min(last, lostRange.First-1), nil
-		}
+// client retries, if first itself is lost. A repair may have found a range that the node's view shows as lost.
+func (s *Service) limitToSurviving(ctx context.Context, first, last block.Height) (block.Height, error) {
+	var lost *location.LostRange
+	err := s.ledger.NewViewChecker(ctx).Require(
+		func(view *chain.View) bool {
+			lost = findLostRange(view.Config, first)
+			return lost == nil || lost.First > first
+		},
+		func(backend.ConfirmedView) error { return newLostRangeError(*lost) })
+	switch {
+	case err != nil:
+		return 0, err
+	case lost != nil:
+		return min(last, lost.First-1), nil
 	}
 	return last, nil
+}
+
+// findLostRange returns the first lost range that ends at or above height, or nil. The nodes still have what the location has
+// lost above the archived height.
+func findLostRange(config *wire.Config, height block.Height) *location.LostRange {
+	for _, lost := range config.GetHistory().GetLostRanges() {
+		first, last := block.Height(lost.GetFirstHeight()), block.Height(min(lost.GetLastHeight(), config.GetArchivedHeight()))
+		if last >= max(height, first) {
+			return &location.LostRange{First: first, Last: last}
+		}
+	}
+	return nil
 }
 
 // newLostRangeError has the height after lostRange in its message, and as a detail of type google.protobuf.UInt64Value.

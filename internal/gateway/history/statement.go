@@ -58,7 +58,7 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	if pinnedHeight != nil {
 		namedHeight = *pinnedHeight
 	}
-	if err := s.ledger.CheckGeneration(generation, namedHeight); err != nil {
+	if err := s.ledger.CheckGeneration(ctx, generation, namedHeight); err != nil {
 		return nil, err
 	}
 	height, err := s.ledger.ResolveHeight(ctx, pinnedHeight)

@@ -26,7 +26,7 @@ func (s *Service) ListAssets(ctx context.Context, _ *pollardv1.ListAssetsRequest
 
 // GetTotals implements LedgerService.
 func (s *Service) GetTotals(ctx context.Context, request *pollardv1.GetTotalsRequest) (*pollardv1.GetTotalsResponse, error) {
-	if err := s.ledger.CheckGeneration(request.Generation, request.GetHeight()); err != nil {
+	if err := s.ledger.CheckGeneration(ctx, request.Generation, request.GetHeight()); err != nil {
 		return nil, err
 	}
 	height, err := s.ledger.ResolveHeight(ctx, request.Height)
@@ -38,7 +38,7 @@ func (s *Service) GetTotals(ctx context.Context, request *pollardv1.GetTotalsReq
 	}
 	totalsQuery := new(wire.TotalsQuery)
 	if request.Asset != nil {
-		asset, err := s.ledger.NewAssetFinder(ctx)(request.GetAsset())
+		asset, err := s.ledger.NewViewChecker(ctx).FindAsset(request.GetAsset())
 		if err != nil {
 			return nil, err
 		}

@@ -20,7 +20,19 @@ import (
 
 // StartGetAccounts serves GetAccounts. It never blocks, and calls done once, on any goroutine.
 func (s *Service) StartGetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest, done func(*pollardv1.GetAccountsResponse, error)) {
-	if err := s.checkAccountsRequest(ctx, request); err != nil {
+	switch err := checkAccountsRequest(ctx, request); {
+	case err != nil:
+		done(nil, err)
+	case s.ledger.KnowsGeneration(request.Generation):
+		s.selectHeight(ctx, request, done)
+	default:
+		go s.selectHeight(ctx, request, done)
+	}
+}
+
+// selectHeight blocks only if the node does not know the request's generation.
+func (s *Service) selectHeight(ctx context.Context, request *pollardv1.GetAccountsRequest, done func(*pollardv1.GetAccountsResponse, error)) {
+	if err := s.ledger.CheckGeneration(ctx, request.Generation, max(request.GetHeight(), request.GetMinHeight())); err != nil {
 		done(nil, err)
 		return
 	}
@@ -42,11 +54,8 @@ func (s *Service) StartGetAccounts(ctx context.Context, request *pollardv1.GetAc
 	})
 }
 
-func (s *Service) checkAccountsRequest(ctx context.Context, request *pollardv1.GetAccountsRequest) error {
+func checkAccountsRequest(ctx context.Context, request *pollardv1.GetAccountsRequest) error {
 	if err := admission.AdmitElements(ctx, "ids", len(request.GetIds())); err != nil {
-		return err
-	}
-	if err := s.ledger.CheckGeneration(request.Generation, max(request.GetHeight(), request.GetMinHeight())); err != nil {
 		return err
 	}
 	if request.Height != nil && request.MinHeight != nil {

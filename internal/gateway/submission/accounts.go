@@ -2,14 +2,15 @@ package submission
 
 import (
 	"context"
-	"sync"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 // CreateAccounts implements pollard.v1.LedgerService.
@@ -52,13 +53,12 @@ type accountParser = func(*pollardv1.NewAccount, *block.Operation) error
 
 func (s *Service) newAccountParser(ctx context.Context) accountParser {
 	isTreasurer := auth.GetCaller(ctx).HasScope(auth.ScopeTreasury)
-	catchUp := sync.OnceValues(func() (block.Height, error) { return s.ledger.ReadCurrentHeight(ctx) })
-	findAsset := s.ledger.NewAssetFinder(ctx)
+	views := s.ledger.NewViewChecker(ctx)
 	return func(account *pollardv1.NewAccount, operation *block.Operation) error {
 		if err := convert.ParseNewAccount(account, s.ledger.ShardCount, operation); err != nil {
 			return err
 		}
-		asset, err := findAsset(account.GetAsset())
+		asset, err := views.FindAsset(account.GetAsset())
 		if err != nil {
 			return convert.NewElementError(err)
 		}
@@ -67,24 +67,19 @@ func (s *Service) newAccountParser(ctx context.Context) accountParser {
 			return convert.NewRefusalError(receipt.RefusalTreasury, "treasury true needs a token with the treasury scope")
 		}
 		if placement, hasNeighbor := account.GetPlacement().(*pollardv1.NewAccount_Neighbor); hasNeighbor {
-			return s.checkNeighbor(block.AccountID(placement.Neighbor), catchUp)
+			return checkNeighbor(views, block.AccountID(placement.Neighbor))
 		}
 		return nil
 	}
 }
 
-// checkNeighbor calls an account unknown only after catchUp has brought the node's view up to date.
-func (s *Service) checkNeighbor(neighbor block.AccountID, catchUp func() (block.Height, error)) error {
-	if s.ledger.Chain.View().HasAccount(neighbor) {
-		return nil
-	}
-	if _, err := catchUp(); err != nil {
-		return convert.NewRefusalError(receipt.RefusalUnavailable, err.Error())
-	}
-	if !s.ledger.Chain.View().HasAccount(neighbor) {
-		return convert.NewRefusalError(receipt.RefusalUnknownAccount, convert.DescribeUnknownAccount("neighbor", neighbor))
-	}
-	return nil
+func checkNeighbor(views *backend.ViewChecker, neighbor block.AccountID) error {
+	err := views.Require(
+		func(view *chain.View) bool { return view.HasAccount(neighbor) },
+		func(backend.ConfirmedView) error {
+			return convert.NewRefusalError(receipt.RefusalUnknownAccount, convert.DescribeUnknownAccount("neighbor", neighbor))
+		})
+	return convert.NewElementError(err)
 }
 
 // FreezeAccounts implements pollard.v1.LedgerService.

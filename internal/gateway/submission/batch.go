@@ -94,7 +94,7 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 	admission.AdjustOpenOperations(ctx, len(operations))
 	arrivalHeight := s.ledger.Chain.View().Height
 	options.Caller, options.Context, options.CheckFence = auth.GetCaller(ctx).Name, ctx, s.ledger.NewFenceCheck()
-	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
+	deliverCounted := func(updates []receipt.Update) {
 		var counts tally
 		for index := range updates {
 			if update := &updates[index]; update.Last {
@@ -108,6 +108,10 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 		}
 		admission.AdjustOpenOperations(ctx, -counts.lastCount)
 		deliver(updates, counts)
+	}
+	deadline := time.Now().Add(options.Timeout)
+	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
+		deliverCounted(s.withholdClosureFailures(ctx, deadline, operations, updates, deliverCounted))
 	})
 }
 

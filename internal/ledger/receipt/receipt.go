@@ -190,6 +190,24 @@ func (r *Receipt) GetUnknownPayer(payer block.AccountID) block.AccountID {
 	return 0
 }
 
+// MayShowClosure is a cheap condition for a result of GetClosedAccount other than 0.
+func (r *Receipt) MayShowClosure() bool {
+	return r.Status == StatusRejected || r.Refusal == RefusalAccountClosed
+}
+
+// GetClosedAccount returns the account for whose closure r rejects or refuses an operation of payer, or 0.
+func (r *Receipt) GetClosedAccount(payer block.AccountID) block.AccountID {
+	switch {
+	case !r.MayShowClosure():
+		return 0
+	case r.Result == block.ResultAccountClosed:
+		return payer
+	case r.Refusal == RefusalAccountClosed, r.Result == block.ResultExcessRepayment, r.Result == block.ResultLinkedOperationFailed:
+		return r.Account
+	}
+	return 0
+}
+
 // Wait selects the receipt with which a submission ends.
 type Wait uint8
 

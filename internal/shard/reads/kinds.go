@@ -90,16 +90,31 @@ func queryShard[In, Out any](request *shardRequest[In, Out], shardQuery *wire.Sh
 	})
 }
 
-// LookUpReceipts gives the receipt of each of lookups. It is unknown if no replica answers in time, or if it is the final
-// receipt of a closure that is not confirmed in time.
+// LookUpReceipts gives the receipt of each of lookups. It is unknown if no replica answers in time, or if it shows a closure
+// that is not confirmed in time.
 func (r *Reader) LookUpReceipts(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	r.paced.addCall(r.lookups.newCall(lookups, Height{IsExact: true}, options, func(c *lookupCall) {
-		if candidates := r.listClosureCandidates(func(index int) block.Key { return c.inputs[index].Key }, c.outputs); candidates == nil {
-			done(c.outputs)
-		} else {
-			r.hideUnconfirmedClosures(candidates, r.getRemainder(&c.callHeader), func() { done(c.outputs) })
+		var failures ClosureFailures
+		for index := range c.outputs {
+			failures.AddReceipt(c.inputs[index].Key.From, &c.outputs[index])
 		}
+		if len(failures.answers) == 0 {
+			r.finishLookup(c, done)
+			return
+		}
+		remainder := r.getRemainder(&c.callHeader)
+		remainder.Timeout = min(remainder.Timeout, MaxTimeout)
+		r.hideClosureFailures(&failures, remainder, func() { r.finishLookup(c, done) })
 	}), min(options.Timeout, MaxTimeout))
+}
+
+// finishLookup calls done once the outputs have no final receipt of an unconfirmed closure.
+func (r *Reader) finishLookup(c *lookupCall, done func([]receipt.Receipt)) {
+	if candidates := r.listClosureCandidates(func(index int) block.Key { return c.inputs[index].Key }, c.outputs); candidates == nil {
+		done(c.outputs)
+	} else {
+		r.hideUnconfirmedClosures(candidates, r.getRemainder(&c.callHeader), func() { done(c.outputs) })
+	}
 }
 
 func (r *Reader) fetchReceipts(request *shardRequest[receipt.Lookup, receipt.Receipt], options query.Options) {
