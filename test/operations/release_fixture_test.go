@@ -72,6 +72,12 @@ var fileKinds = map[int]map[string]string{
 		"data/node-*/shard-*/ids-*.1.run": "", "data/node-*/shard-*/history-*.1.run": "", "config/node-*/balances/references": "",
 		"backup/blocks/*/*": "", "history/manifests/numbered/*/*/*": "", "history/snapshots/*/*": "", "history/shards/*/state-*": "",
 	},
+	5: {
+		"data/*/owner.json": `"format_version": 5`, "data/*/.owner-copy.json": "", "data/*/genesis.pb": "", "data/node-*/witness": "",
+		"data/orderer-*/current/checkpoint": "", "data/node-*/shard-*/state-*.snapshot": "", "data/node-*/shard-*/ids-*.1.run": "",
+		"data/node-*/shard-*/history-*.1.run": "", "config/*/enrollment": "", "backup/generations/*/manifests/*/*/*": "",
+		"history/generations/*/manifests/*/*/*": "", "history/snapshots/*/*": "", "history/shards/*/state-*": "",
+	},
 }
 
 func TestReleaseFixtureHasEveryKindOfFile(t *testing.T) { runOnEachRelease(t, checkFixtureFileKinds) }
