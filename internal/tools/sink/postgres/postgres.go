@@ -50,6 +50,9 @@ func New(url string) (*Destination, error) {
 		return nil, errors.New("--url is invalid, or names a file that cannot be read: expected postgres://USER:PASSWORD@HOST:PORT/DATABASE?OPTION=VALUE, " +
 			"with each special character of the password percent-encoded")
 	}
+	if err := applyLibpqOptions(&config.Config); err != nil {
+		return nil, err
+	}
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
 	}
