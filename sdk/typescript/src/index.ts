@@ -12,5 +12,5 @@ export { LedgerService } from "./gen/pollard/v1/service_pb.js";
 export { Kind, type Receipt, Status, type Transfer } from "./gen/pollard/v1/transfer_pb.js";
 export type { Input } from "./input.js";
 export { Ledger } from "./ledger.js";
-export type { Integer, Key, NewTransfer, TransferInput } from "./transfers.js";
+export type { Integer, Key, LookupKey, NewTransfer, TransferInput } from "./transfers.js";
 export { createCapture, createHold, createHoldAdjustment, createId, createRefund, createSweep, createVoid } from "./transfers.js";

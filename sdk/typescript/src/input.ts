@@ -1,4 +1,4 @@
-import { inspect } from "node:util";
+import { inspect, types } from "node:util";
 import { create, type DescField, type DescMessage, type MessageShape, ScalarType } from "@bufbuild/protobuf";
 import { type Timestamp, TimestampSchema, timestampFromDate } from "@bufbuild/protobuf/wkt";
 import { InputError } from "./errors.js";
@@ -61,6 +61,7 @@ function parseElement(field: DescField, value: unknown, path: string): unknown {
 
 function parseField(field: DescField, value: unknown, path: string): unknown {
   if (field.fieldKind === "map") {
+    if (Object.prototype.toString.call(value) !== "[object Object]") failInput(path, value, "a plain object");
     return Object.fromEntries(Object.entries(value as object).map(([key, entry]) => [key, parseElement(field, entry, `${path}.${key}`)]));
   }
   if (field.fieldKind !== "list") return parseElement(field, value, path);
@@ -68,17 +69,29 @@ function parseField(field: DescField, value: unknown, path: string): unknown {
   return Array.from(value, (element, index) => parseElement(field, element, `${path}[${index}]`));
 }
 
+/** Returns the properties of `input`, with the fields of `schema` that a spread would drop: a class's getters, and inherited ones. */
+export function readFields<Fields extends object>(schema: DescMessage, input: Fields, path: string): Fields {
+  // The tag also excludes an array, a Map, a Promise and a Date, which would otherwise be an empty message.
+  if (Object.prototype.toString.call(input) !== "[object Object]") failInput(path, input, `an object of type ${schema.name}`);
+  const fields = { ...input } as Record<string, unknown>;
+  for (const { localName } of [...schema.fields, ...schema.oneofs]) {
+    if (!(localName in fields) && localName in input) fields[localName] = Reflect.get(input, localName);
+  }
+  return fields as Fields;
+}
+
 /** Returns a copy of `input` as a message. It throws an InputError for an unknown field, and for a value outside its field's type. */
 export function parseInput<Schema extends DescMessage>(schema: Schema, input: unknown, path: string): MessageShape<Schema> {
-  if (input instanceof Date && schema.typeName === TimestampSchema.typeName) {
+  const isTime = schema.typeName === TimestampSchema.typeName;
+  if (isTime && types.isDate(input)) {
     const year = input.getUTCFullYear();
     if (!(year >= 1 && year <= 9999)) failInput(path, input, "a time in the years 1 to 9999");
     return parseInput(schema, timestampFromDate(input), path);
   }
-  if (typeof input !== "object" || input === null || Array.isArray(input)) failInput(path, input, `an object of type ${schema.name}`);
+  if (isTime && Object(input).seconds === undefined) failInput(path, input, "a Date, or a Timestamp with seconds");
   const message = create(schema);
   const fields = message as Record<string, unknown>;
-  for (const [name, value] of Object.entries(input)) {
+  for (const [name, value] of Object.entries(readFields(schema, input as object, path))) {
     if (value === undefined || name === "$typeName" || name === "$unknown") continue;
     const fieldPath = `${path}.${name}`;
     const field = Object.hasOwn(schema.field, name) ? schema.field[name] : undefined;

@@ -5,7 +5,15 @@ import { type Config, checkConfig, loadConfig } from "./config.js";
 import { convertHistoryError, InputError, ReceiptError } from "./errors.js";
 import { type WatchOptions, watchFeed } from "./feed.js";
 import { FeeAccounts } from "./fees.js";
-import type { Account, CodeChange, FreezeChange, Hold, LimitChange, NewAccount } from "./gen/pollard/v1/account_pb.js";
+import {
+  type Account,
+  type CodeChange,
+  type FreezeChange,
+  type Hold,
+  type LimitChange,
+  type NewAccount,
+  NewAccountSchema,
+} from "./gen/pollard/v1/account_pb.js";
 import type { Asset, GetTotalsRequest, GetTotalsResponse } from "./gen/pollard/v1/asset_pb.js";
 import type {
   Entry,
@@ -17,11 +25,11 @@ import type {
 import type { SetLimitProfileRequest } from "./gen/pollard/v1/limits_pb.js";
 import { LedgerService } from "./gen/pollard/v1/service_pb.js";
 import { type Receipt, Status } from "./gen/pollard/v1/transfer_pb.js";
-import { failInput, type Input, parseId, parseInput, parseInteger } from "./input.js";
+import { failInput, type Input, parseId, parseInput, parseInteger, readFields } from "./input.js";
 import { Merger } from "./merger.js";
 import { Pool } from "./pool.js";
 import { getReceipts, type Identity, type SendAttempt, submitOperations } from "./submission.js";
-import { createId, type Integer, type Key, parseTransfer, type TransferInput } from "./transfers.js";
+import { createId, type Integer, type Key, type LookupKey, parseTransfer, type TransferInput } from "./transfers.js";
 import { createPoolTransport } from "./transport.js";
 
 const methods = LedgerService.method;
@@ -104,8 +112,11 @@ export class Ledger {
   }
 
   /** Looks up receipts, with their operations. */
-  async getTransfers(keys: readonly Key[], options?: CallOptions): Promise<Receipt[]> {
-    const parsedKeys = parseKeys(keys);
+  async getTransfers(keys: readonly LookupKey[], options?: CallOptions): Promise<Receipt[]> {
+    const parsedKeys = parseKeys(keys).map((key, index) => ({
+      ...key,
+      epoch: parseInteger(keys[index].epoch ?? 0n, `keys[${index}].epoch`),
+    }));
     return keys.length === 0 ? [] : (await this.rpc.getTransfers({ keys: parsedKeys }, options)).receipts;
   }
 
@@ -132,7 +143,7 @@ export class Ledger {
     if (typeof template.reference !== "string" || !template.reference) failInput("template.reference", template.reference, "a name");
     const { shardCount } = await this.rpc.getRouting({}, options);
     const accounts = Array.from({ length: shardCount }, (_, shard) => ({
-      ...template,
+      ...readFields(NewAccountSchema, template, "template"),
       reference: `${template.reference}/${shard}`,
       unique: true,
       placement: { case: "shard" as const, value: shard },
@@ -181,7 +192,8 @@ export class Ledger {
 
   /** Replaces the limits of all accounts with one asset and code. Every block above the returned height obeys them. */
   async setLimitProfile(profile: Input<SetLimitProfileRequest>, options?: CallOptions): Promise<bigint> {
-    return (await this.#call(methods.setLimitProfile, { ...profile, id: profile.id ?? createId() }, options)).height;
+    const fields = readFields(methods.setLimitProfile.input, profile, "request");
+    return (await this.#call(methods.setLimitProfile, { ...fields, id: profile.id ?? createId() }, options)).height;
   }
 
   async listAssets(options?: CallOptions): Promise<Asset[]> {

@@ -1,15 +1,19 @@
 import { Agent as HttpAgent } from "node:http";
 import { Agent as HttpsAgent } from "node:https";
+import type { PeerCertificate } from "node:tls";
 import { Code, ConnectError, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
-import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createConnectTransport } from "@connectrpc/connect-node";
 import { type Config, isSafeEndpoint } from "./config.js";
 import { isConnectFailure, isRemote } from "./errors.js";
 import type { GetRoutingResponse, ShardRoute } from "./gen/pollard/v1/cluster_pb.js";
 import { LedgerService } from "./gen/pollard/v1/service_pb.js";
+import { RevocationList } from "./revocations.js";
+import { SessionManager } from "./session.js";
 
 // A paused node keeps its connections open, so only a probe tells it from a slow proof. Its calls move after at most their sum.
 const probeIntervalMs = 250;
 const probeTimeoutMs = 750;
+const routingIntervalMs = 1000;
 
 /** A ping replaces a connection that the network has dropped silently, also that of the only node. */
 const pingIntervalMs = 10_000;
@@ -24,12 +28,15 @@ export class Node {
   isProbing = false;
   /** Set while the newest call has failed before it had a connection. */
   isUnreachable = false;
+  /** The certificates of the connections that may still be open, by fingerprint. */
+  readonly certificates = new Map<string, PeerCertificate>();
   readonly #disconnect: () => void;
 
   /** @param isHealthy Whether new calls may use the node. */
   constructor(
     readonly endpoint: string,
     config: Config,
+    revocations: RevocationList,
     public isHealthy: boolean,
   ) {
     const addHeaders: Interceptor = (next) => (request) => {
@@ -38,14 +45,24 @@ export class Node {
       return next(request);
     };
     const options = { baseUrl: endpoint, interceptors: [addHeaders], acceptCompression: [] };
-    const ca = config.ca_certificate || undefined;
+    const tlsOptions = {
+      ca: config.ca_certificate || undefined,
+      checkServerIdentity: (host: string, certificate: PeerCertificate) => {
+        const error = revocations.checkServerIdentity(host, certificate);
+        if (!error) this.certificates.set(certificate.fingerprint256, certificate);
+        return error;
+      },
+    };
     if (config.via_proxy) {
       const isSecure = new URL(endpoint).protocol === "https:";
-      const agent = isSecure ? new HttpsAgent({ keepAlive: true, ca }) : new HttpAgent({ keepAlive: true });
+      // A resumed TLS session would skip checkServerIdentity.
+      const agent = isSecure
+        ? new HttpsAgent({ keepAlive: true, maxCachedSessions: 0, ...tlsOptions })
+        : new HttpAgent({ keepAlive: true });
       this.transport = createConnectTransport({ ...options, httpVersion: "1.1", nodeOptions: { agent } });
       this.#disconnect = () => agent.destroy();
     } else {
-      const sessionManager = new Http2SessionManager(endpoint, { pingIntervalMs }, { ca, maxSessionMemory: maxSessionMegabytes });
+      const sessionManager = new SessionManager(endpoint, { pingIntervalMs }, { ...tlsOptions, maxSessionMemory: maxSessionMegabytes });
       this.transport = createConnectTransport({ ...options, httpVersion: "2", sessionManager });
       this.#disconnect = () => sessionManager.abort();
     }
@@ -55,6 +72,7 @@ export class Node {
   abortCalls(reason: string): void {
     for (const call of this.openCalls) call.abort(new ConnectError(reason, Code.Unavailable));
     this.#disconnect();
+    this.certificates.clear();
   }
 }
 
@@ -63,14 +81,16 @@ export class Pool {
   isClosed = false;
   readonly #config: Config;
   readonly #nodes = new Map<string, Node>();
+  readonly #revocations = new RevocationList();
   #routes: ShardRoute[] = [];
   #hasConnected = false;
   #nextIndex = Math.floor(Math.random() * 2 ** 20);
+  #nextRoutingTime = 0;
   #probeTimer?: NodeJS.Timeout;
 
   constructor(config: Config) {
     this.#config = config;
-    for (const endpoint of config.endpoints) this.#nodes.set(endpoint, new Node(endpoint, config, true));
+    for (const endpoint of config.endpoints) this.#nodes.set(endpoint, new Node(endpoint, config, this.#revocations, true));
   }
 
   close(): void {
@@ -133,14 +153,19 @@ export class Pool {
     if (error && (!isRemote(error) || error.code === Code.Unavailable)) node.isHealthy = false;
   }
 
-  /** Repeats while any call is open, so that an idle client sends nothing. */
+  /**
+   * Repeats while any call is open, so that an idle client sends nothing. It also probes the nodes without a call at each
+   * routingIntervalMs, since a revoked node that gets all calls would not report its own revocation.
+   */
   #probeNodes(): void {
     this.#probeTimer = undefined;
     const nodes = [...this.#nodes.values()];
     if (!nodes.some((node) => node.openCalls.size > 0)) return;
     this.#probeTimer = setTimeout(() => this.#probeNodes(), probeIntervalMs).unref();
+    const needsRouting = performance.now() >= this.#nextRoutingTime;
+    if (needsRouting) this.#nextRoutingTime = performance.now() + routingIntervalMs;
     for (const node of nodes) {
-      if (!node.isProbing && (node.openCalls.size > 0 || !node.isHealthy)) void this.#probeNode(node);
+      if (!node.isProbing && (node.openCalls.size > 0 || !node.isHealthy || needsRouting)) void this.#probeNode(node);
     }
   }
 
@@ -150,6 +175,7 @@ export class Pool {
       const routing = await createClient(LedgerService, node.transport).getRouting({}, { timeoutMs: probeTimeoutMs });
       this.#recordResult(node);
       node.isHealthy = !routing.avoid;
+      if (this.#revocations.mergeRouting(routing)) this.#disconnectRevokedNodes();
       this.#applyRouting(routing);
     } catch (thrown) {
       const error = ConnectError.from(thrown);
@@ -163,12 +189,22 @@ export class Pool {
     }
   }
 
+  #disconnectRevokedNodes(): void {
+    for (const node of this.#nodes.values()) {
+      if ([...node.certificates.values()].some((certificate) => this.#revocations.isRevoked(certificate))) {
+        node.isHealthy = false;
+        node.abortCalls(`the certificate of ${node.endpoint} is revoked`);
+      }
+    }
+  }
+
   #applyRouting({ shards, endpoints }: GetRoutingResponse): void {
     this.#routes = shards.map((route, shard) => (this.#routes[shard]?.epoch > route.epoch ? this.#routes[shard] : route));
     if (this.#config.via_proxy || this.isClosed) return;
     for (const endpoint of endpoints) {
       // A discovered address may be unreachable from here, so it gets calls only after a probe.
-      if (!this.#nodes.has(endpoint) && isSafeEndpoint(endpoint)) this.#nodes.set(endpoint, new Node(endpoint, this.#config, false));
+      if (this.#nodes.has(endpoint) || !isSafeEndpoint(endpoint)) continue;
+      this.#nodes.set(endpoint, new Node(endpoint, this.#config, this.#revocations, false));
     }
     for (const [endpoint, node] of this.#nodes) {
       if (node.openCalls.size === 0 && !endpoints.includes(endpoint) && !this.#config.endpoints.includes(endpoint)) {

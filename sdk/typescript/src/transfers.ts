@@ -1,7 +1,7 @@
 import { v7 } from "uuid";
 import { InputError } from "./errors.js";
 import { type Credit, Kind, type Transfer, TransferSchema } from "./gen/pollard/v1/transfer_pb.js";
-import { checkText, failInput, type Input, parseId, parseInput, parseInteger } from "./input.js";
+import { checkText, failInput, type Input, parseId, parseInput, parseInteger, readFields } from "./input.js";
 
 export type Integer = bigint | number;
 export type TransferInput = Input<Transfer> & { from: Integer };
@@ -11,6 +11,9 @@ export interface Key {
   id: string;
   from: Integer;
 }
+
+/** With the `epoch` of a pending receipt, a lookup reports an operation that a failover has discarded as dropped. */
+export type LookupKey = Key & { epoch?: Integer };
 
 /** A transfer that has its ID, so that it can be stored before it is submitted. */
 export type NewTransfer = TransferInput & Key;
@@ -29,7 +32,7 @@ export function createHold(from: Integer, to: Integer, amount: Integer, expiresA
 }
 
 function createHoldOperation(kind: Kind, hold: Key, fields: Input<Transfer>): NewTransfer {
-  return { ...fields, id: createId(), kind, from: hold.from, holdId: hold.id };
+  return { ...readFields(TransferSchema, fields, "payment"), id: createId(), kind, from: hold.from, holdId: hold.id };
 }
 
 /** Releases a hold. */

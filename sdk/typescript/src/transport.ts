@@ -32,18 +32,43 @@ export async function runWithRetries<Result>(pool: Pool, budget: Budget, attempt
   }
 }
 
+const configVersionHeader = "Pollard-Config-Version";
+const maxConfigVersionAttempts = 16;
+
+/** Repeats a change of the configuration, which has had no effect if it is refused, with the version that the node reports. */
+async function sendAtConfigVersion<Result>(
+  header: ConstructorParameters<typeof Headers>[0],
+  send: (header: Headers) => Promise<Result>,
+): Promise<Result> {
+  const headers = new Headers(header);
+  if (headers.has(configVersionHeader)) return send(headers);
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await send(headers);
+    } catch (thrown) {
+      const { code, metadata } = ConnectError.from(thrown);
+      const version = metadata.get(configVersionHeader);
+      if (code !== Code.Aborted || !version || attempt === maxConfigVersionAttempts) throw thrown;
+      headers.set(configVersionHeader, version);
+    }
+  }
+}
+
 /** Returns a transport for generated clients. It checks unary requests, and retries those of `retryableMethods`. */
 export function createPoolTransport(pool: Pool, defaultTimeoutMs: number): Transport {
   return {
     async unary(method, signal, timeoutMs, header, input, contextValues) {
       const request = parseInput(method.input, input, "request");
       const budget = new Budget(timeoutMs ?? defaultTimeoutMs, signal);
-      const send = (node: Node, attemptTimeoutMs: number) =>
+      const send = (node: Node, attemptTimeoutMs: number, attemptHeader = header) =>
         pool.runCall(node, (transport, callSignal) =>
-          transport.unary(method, callSignal, attemptTimeoutMs, header, request, contextValues),
+          transport.unary(method, callSignal, attemptTimeoutMs, attemptHeader, request, contextValues),
         );
       if (retryableMethods.test(method.name)) return runWithRetries(pool, budget, (node) => send(node, budget.computeAttemptTimeout()));
-      return budget.waitFor(() => send(pool.selectNode(), timeoutMs ?? defaultTimeoutMs)).finally(() => budget.release());
+      const node = pool.selectNode();
+      return budget
+        .waitFor(() => sendAtConfigVersion(header, (headers) => send(node, timeoutMs ?? defaultTimeoutMs, headers)))
+        .finally(() => budget.release());
     },
     async stream(...parameters) {
       if (pool.isClosed) throw new ConnectError("the client is closed", Code.Canceled);

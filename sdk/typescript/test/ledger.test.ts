@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { getEventListeners, once } from "node:events";
 import { type AddressInfo, createServer, Socket } from "node:net";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 import { Code, ConnectError, createCapture, createId, FeeAccounts, Kind, Ledger, type ReceiptError, Status } from "../src/index.js";
 import { type Handlers, openLedger, startNode, waitForever } from "./fake-node.js";
 
@@ -204,4 +205,48 @@ test("the feed fails once an outage has spent its timeout", async (context) => {
 test("each fee account must be on its shard", () => {
   assert.equal(new FeeAccounts([10n, 7n]).selectAccount(2n ** 60n + 1n), 7n);
   assert.throws(() => new FeeAccounts([10n, 8n]), /8 is not on shard 1/);
+});
+
+test("a field that is a getter, and a Date of another realm, reach the node", async (context) => {
+  const requests: object[] = [];
+  const handlers: Handlers = {
+    createTransfers(request, call) {
+      const [{ keepOpen, expiresAt }] = request.transfers;
+      requests.push({ keepOpen, seconds: expiresAt?.seconds });
+      return payAll(request, call);
+    },
+    setLimitProfile({ dailyDebitLimit }) {
+      requests.push({ dailyDebitLimit });
+      return {};
+    },
+  };
+  const ledger = openLedger(context, await startNode(context, handlers));
+  class Profile {
+    code = 1;
+    get dailyDebitLimit() {
+      return 500;
+    }
+  }
+  class Capture {
+    amount = 400;
+    get keepOpen() {
+      return true;
+    }
+  }
+  await ledger.setLimitProfile(new Profile());
+  await ledger.transfer(createCapture({ id: createId(), from: 1 }, new Capture()));
+  await ledger.transfer({ ...payment, expiresAt: runInNewContext("new Date(7000)") });
+  assert.deepEqual(requests, [{ dailyDebitLimit: 500n }, { keepOpen: true, seconds: undefined }, { keepOpen: undefined, seconds: 7n }]);
+  for (const expiresAt of [{}, new Map(), Promise.resolve(new Date())]) {
+    await assert.rejects(ledger.transfer({ ...payment, expiresAt: expiresAt as Date }), { name: "InputError" });
+  }
+});
+
+test("a lookup passes on the epoch of a pending receipt", async (context) => {
+  const getTransfers: Handlers["getTransfers"] = ({ keys }) => ({
+    receipts: keys.map(({ epoch }) => ({ status: epoch === 3n ? Status.DROPPED : Status.NOT_FOUND })),
+  });
+  const ledger = openLedger(context, await startNode(context, { getTransfers }));
+  const [receipt] = await ledger.getTransfers([{ id: createId(), from: 1, epoch: 3n }]);
+  assert.equal(receipt.status, Status.DROPPED);
 });
