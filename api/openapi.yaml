@@ -10,8 +10,10 @@ components:
       type: number
     connect-timeout-header:
       description: Define the timeout, in ms
+      maximum: 9999999999
+      minimum: 1
       title: Connect-Timeout-Ms
-      type: number
+      type: integer
     connect.error:
       additionalProperties: true
       description: 'Error type returned by Connect: https://connectrpc.com/docs/go/errors/#http-representation'
@@ -3285,6 +3287,10 @@ components:
       additionalProperties: false
       description: Token describes an API token, without its secret.
       properties:
+        allPayers:
+          description: The token may debit or control every account. Before cluster version 6, CreateToken also takes an empty payers for that.
+          title: all_payers
+          type: boolean
         expiresAt:
           $ref: '#/components/schemas/google.protobuf.Timestamp'
           description: From this ledger time on, the token is refused. Unset means never.
@@ -3293,7 +3299,7 @@ components:
           title: name
           type: string
         payers:
-          description: The accounts that the token may debit or control, in at most 1,024 ranges. Empty means all.
+          description: The accounts that the token may debit or control, in at most 1,024 ranges. It is empty exactly if all_payers is set.
           items:
             $ref: '#/components/schemas/pollard.v1.AccountRange'
           title: payers
@@ -3756,6 +3762,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -3775,6 +3787,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: CreateAsset
       tags:
         - AdminService
@@ -3789,6 +3806,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -3808,6 +3831,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: CreateToken
       tags:
         - AdminService
@@ -3822,6 +3850,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -3841,6 +3875,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: FinishUpgrade
       tags:
         - AdminService
@@ -3916,6 +3955,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -3935,6 +3980,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: Rebalance
       tags:
         - AdminService
@@ -3951,6 +4001,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -3970,6 +4026,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: RecoverCluster
       tags:
         - AdminService
@@ -3984,6 +4045,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4003,6 +4070,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: RegisterProcess
       tags:
         - AdminService
@@ -4017,6 +4089,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4036,6 +4114,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: RemoveNode
       tags:
         - AdminService
@@ -4048,6 +4131,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4067,6 +4156,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: ReopenShard
       tags:
         - AdminService
@@ -4079,6 +4173,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4098,6 +4198,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: RevokeProver
       tags:
         - AdminService
@@ -4114,6 +4219,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4133,12 +4244,17 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: |-
         Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
          admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
          operations, which takes 10.5 s if a node does not answer.
          Behind nginx, give it a deadline below 10 s. A repeat succeeds, until 256 later revocations make it not_found. Either
-         answer cancels an abandoned CreateToken of that name that has Pollard-Config-Version.
+         answer cancels an abandoned CreateToken of that name.
       tags:
         - AdminService
   /pollard.v1.AdminService/SealChain:
@@ -4150,6 +4266,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4169,6 +4291,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SealChain
       tags:
         - AdminService
@@ -4181,6 +4308,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4200,6 +4333,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SetDeadNodeTimeout
       tags:
         - AdminService
@@ -4212,6 +4350,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4231,6 +4375,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SetDraining
       tags:
         - AdminService
@@ -4243,6 +4392,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4262,6 +4417,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SetLeaderZone
       tags:
         - AdminService
@@ -4274,6 +4434,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4293,6 +4459,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SetProofTime
       tags:
         - AdminService
@@ -4368,6 +4539,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4387,6 +4564,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SetArchive
       tags:
         - BackupService
@@ -4399,6 +4581,12 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Any text at first. After the error aborted, repeat the call with the value of that response's header.
+          in: header
+          name: Pollard-Config-Version
+          required: true
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -4418,6 +4606,11 @@ paths:
               schema:
                 $ref: '#/components/schemas/connect.error'
           description: Error
+          headers:
+            Pollard-Config-Version:
+              description: 'With the error aborted: the current version of the configuration.'
+              schema:
+                type: string
       summary: SetHistory
       tags:
         - BackupService
@@ -4432,6 +4625,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -4496,6 +4699,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -4527,6 +4740,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -4560,6 +4783,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -4655,6 +4888,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -4936,6 +5179,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -5155,6 +5408,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -5186,6 +5449,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -5312,6 +5585,16 @@ paths:
           name: Connect-Timeout-Ms
           schema:
             $ref: '#/components/schemas/connect-timeout-header'
+        - description: Send never only if no HTTP library or proxy can repeat this call by itself.
+          in: header
+          name: Pollard-Replay
+          required: false
+          schema:
+            default: possible
+            enum:
+              - possible
+              - never
+            type: string
       requestBody:
         content:
           application/json:
@@ -5382,11 +5665,10 @@ tags:
        A change is committed to the chain before the call returns. After the
        error "unavailable" it may or may not be, and the call can be repeated on any node.
 
-       An abandoned call may take effect later. With the header Pollard-Config-Version, a call fails with "aborted" if its
-       target may have changed since that version, and that response header has the current one. The target is the token, the
-       process or the setting, and for Rebalance the list of nodes. A call that finds its target in the requested state counts
-       as a change of it, and waits for up to 1 s after another such call. Without the header, a call fails with "unavailable"
-       if its node has just resumed from a pause, and its target has changed since that pause began.
+       An abandoned call may take effect later, so every change needs the header Pollard-Config-Version. It fails with "aborted"
+       without that header, or if its target may have changed since that version, and that response header has the current one.
+       The target is the token, the process or the setting, and for Rebalance the list of nodes. A call that finds its target in
+       the requested state counts as a change of it, and waits for up to 1 s after another such call.
     name: AdminService
   - description: |-
       BackupService has what `pollard backup` and `pollard archive` need besides LedgerService.GetChain and

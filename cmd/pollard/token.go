@@ -36,7 +36,7 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 	command.Flags().Var((*decimalValue)(&token.RateLimit), "rate-limit", "reads per second on each node, and as many submitted operations (default: no limit)")
 	refuseZeroFlags(command, "rate-limit")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, arguments []string) error {
-		token.Name = arguments[0]
+		token.Name, token.AllPayers = arguments[0], !command.Flags().Changed("payers")
 		if !expiresAt.IsZero() {
 			token.ExpiresAt = timestamppb.New(expiresAt)
 		}

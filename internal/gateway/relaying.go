@@ -28,8 +28,8 @@ func (g *Gateway) getRelayCondition() relay.Condition {
 }
 
 // relayCall passes a call to peer. It returns false for a call that this node answers itself: GetRouting, which
-// describes this node, one that it refuses, and a change of the configuration without rpc.ConfigVersionHeader. Only this node
-// knows whether its pause has delayed that one.
+// describes this node, one that it refuses, and a change of the configuration without rpc.ConfigVersionHeader. A peer of
+// the previous release would accept that one.
 func (g *Gateway) relayCall(ctx context.Context, p *policy, e *exchange, peer http.Handler, writer http.ResponseWriter, request *http.Request) bool {
 	if p.method == "GetRouting" || p.mayChangeConfig && request.Header.Get(rpc.ConfigVersionHeader) == "" {
 		return false

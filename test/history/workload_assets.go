@@ -10,6 +10,7 @@ import (
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
 )
 
 const (
@@ -30,8 +31,11 @@ func (w *Workload) openAssetAccounts(ctx context.Context) error {
 	var issues []*api.Transfer
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		if issues == nil {
-			admin := pollardv1connect.NewAdminServiceClient(connect.NewClient(w.transports[node]))
-			if _, err := admin.CreateAsset(ctx, &api.CreateAssetRequest{Code: secondAsset}); err != nil {
+			service := pollardv1connect.NewAdminServiceClient(connect.NewClient(w.transports[node]))
+			if err := admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
+				_, err := service.CreateAsset(ctx, &api.CreateAssetRequest{Code: secondAsset})
+				return err
+			}); err != nil {
 				return err
 			}
 			listed, err := w.nodes[node].ListAssets(ctx, new(api.ListAssetsRequest))

@@ -26,6 +26,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
 )
 
 const (
@@ -88,18 +89,20 @@ func connectWithNewToken(configPath string) (*noise, error) {
 	if err != nil {
 		return nil, err
 	}
-	admin, err := client.New(config, client.Options{})
+	operator, err := client.New(config, client.Options{})
 	if err != nil {
 		return nil, err
 	}
-	defer admin.Close()
+	defer operator.Close()
 	n := &noise{config: config, outcomes: map[string]int{}}
-	if err := admin.Call(context.Background(), func(ctx context.Context, connection *connect.Client) error {
-		created, err := pollardv1connect.NewAdminServiceClient(connection).CreateToken(ctx, &pollardv1.CreateTokenRequest{
-			Token: &pollardv1.Token{Name: "noise-" + rand.Text(), Scopes: []string{"read", "transfer"}},
+	if err := operator.Call(context.Background(), func(ctx context.Context, connection *connect.Client) error {
+		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
+			created, err := pollardv1connect.NewAdminServiceClient(connection).CreateToken(ctx, &pollardv1.CreateTokenRequest{
+				Token: &pollardv1.Token{Name: "noise-" + rand.Text(), Scopes: []string{"read", "transfer"}, AllPayers: true},
+			})
+			n.config.Token = created.GetSecret()
+			return err
 		})
-		n.config.Token = created.GetSecret()
-		return err
 	}); err != nil {
 		return nil, err
 	}

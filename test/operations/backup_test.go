@@ -15,6 +15,7 @@ import (
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -170,8 +171,10 @@ func TestArchiveFreesNodesAndKeepsIDs(t *testing.T) {
 	oldAccounts := l.exportAccounts(t, height)
 	err := l.NewClient(t).Call(t.Context(), func(ctx context.Context, connection *connect.Client) error {
 		request := &pollardv1.SetArchiveRequest{Location: location, Height: height, ChainHash: "00"}
-		_, err := pollardv1connect.NewBackupServiceClient(connection).SetArchive(ctx, request)
-		return err
+		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
+			_, err := pollardv1connect.NewBackupServiceClient(connection).SetArchive(ctx, request)
+			return err
+		})
 	})
 	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Fatalf("SetArchive with a wrong chain hash returned %v, expected failed_precondition", err)

@@ -9,6 +9,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -29,9 +30,17 @@ func TestNodeRefusesALateCallOnlyAfterACallOfItsTarget(t *testing.T) {
 		})
 		return response, err
 	}
-	first, err := setDraining("node-1", false, "")
-	harness.RequireNoError(t, err)
-	configVersion := fmt.Sprint(first.GetConfigVersion())
+	if response, err := setDraining("node-1", true, ""); response != nil || err != nil {
+		t.Errorf("the drain without the header returns %v and %v, expected the code aborted", response, err)
+	}
+	var configVersion string
+	harness.RequireNoError(t, c.NewClient(t).Call(t.Context(), func(ctx context.Context, connection *connect.Client) error {
+		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
+			first, err := pollardv1connect.NewAdminServiceClient(connection).SetDraining(ctx, &pollardv1.SetDrainingRequest{Node: "node-1"})
+			configVersion = fmt.Sprint(first.GetConfigVersion())
+			return err
+		})
+	}))
 
 	c.RunCommand(t, "cluster", "undrain", "node-2").RequireSuccess(t)
 	if response, err := setDraining("node-2", true, configVersion); response != nil || err != nil {

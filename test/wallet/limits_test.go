@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -13,6 +14,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"github.com/google/uuid"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
@@ -114,6 +117,16 @@ func (l *limitTest) checkResends() {
 	l.requireOutput("profile list", " 1 10000 5000 none none none ", " 9 none none none none 2 ", "+08:00")
 	l.requireOutput("cluster set-utc-offset -12:00 --timeout 1m", "-12:00")
 	l.requireOutput("cluster set-utc-offset +14:00", "+14:00")
+	offsetID := client.NewID()
+	for _, request := range []*pollardv1.SetUtcOffsetRequest{
+		{Id: offsetID.String(), UtcOffset: "+13:00"}, {Id: client.NewID().String(), UtcOffset: "+14:00"}, {Id: offsetID.String(), UtcOffset: "+13:00"},
+	} {
+		harness.RequireNoError(l, l.ledger.Call(l.Context(), func(ctx context.Context, connection *connect.Client) error {
+			_, err := pollardv1connect.NewLedgerServiceClient(connection).SetUtcOffset(ctx, request)
+			return err
+		}))
+	}
+	l.requireOutput("profile list", "+14:00")
 }
 
 func (l *limitTest) checkConcurrentCredits() (wallet uint64) {

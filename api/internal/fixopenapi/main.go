@@ -37,6 +37,9 @@ func fixFile(path string) error {
 	schemas := document["components"].(object)["schemas"].(object)
 	// The format "duration" means ISO 8601, but a node sends seconds.
 	schemas["google.protobuf.Duration"] = object{"type": "string", "pattern": `^-?[0-9]+(\.[0-9]{1,9})?s$`, "description": "Seconds, such as 1.5s."}
+	// A node refuses a fraction, which the type number allows.
+	timeout := schemas["connect-timeout-header"].(object)
+	timeout["type"], timeout["minimum"], timeout["maximum"] = "integer", 1, 9_999_999_999
 	for name, schema := range schemas {
 		if message, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName(name)); err == nil {
 			fixMessage(schema.(object), message.Descriptor())
@@ -52,6 +55,7 @@ func fixFile(path string) error {
 }
 
 // fixPaths removes the empty paths of streams, and the header Connect-Protocol-Version, which a node does not require.
+// It adds the headers of this API.
 func fixPaths(paths object) {
 	for path, item := range paths {
 		operation, isUnary := item.(object)["post"].(object)
@@ -62,6 +66,7 @@ func fixPaths(paths object) {
 		operation["parameters"] = slices.DeleteFunc(operation["parameters"].([]any), func(parameter any) bool {
 			return parameter.(object)["name"] == "Connect-Protocol-Version"
 		})
+		addHeaders(path, operation)
 	}
 }
 

@@ -150,10 +150,12 @@ type Token struct {
 	// The burst is one second of the rate. Of a larger batch, the first operations run and the others are refused. A page of
 	// entries, holds or raw blocks has at most 5 seconds of the rate.
 	RateLimit uint64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
-	// The accounts that the token may debit or control, in at most 1,024 ranges. Empty means all.
+	// The accounts that the token may debit or control, in at most 1,024 ranges. It is empty exactly if all_payers is set.
 	Payers []*AccountRange `protobuf:"bytes,4,rep,name=payers,proto3" json:"payers,omitempty"`
 	// From this ledger time on, the token is refused. Unset means never.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The token may debit or control every account. Before cluster version 6, CreateToken also takes an empty payers for that.
+	AllPayers     bool `protobuf:"varint,6,opt,name=all_payers,json=allPayers,proto3" json:"all_payers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *Token) GetExpiresAt() *timestamppb.Timestamp {
 		return x.ExpiresAt
 	}
 	return nil
+}
+
+func (x *Token) GetAllPayers() bool {
+	if x != nil {
+		return x.AllPayers
+	}
+	return false
 }
 
 // AccountRange has the account IDs from first to last, inclusive.
@@ -1791,7 +1800,7 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12'\n" +
 	"\x0fremaining_moves\x18\x02 \x01(\rR\x0eremainingMoves\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xbf\x01\n" +
+	"waitingFor\"\xde\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x1d\n" +
@@ -1799,7 +1808,9 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"rate_limit\x18\x03 \x01(\x04R\trateLimit\x120\n" +
 	"\x06payers\x18\x04 \x03(\v2\x18.pollard.v1.AccountRangeR\x06payers\x129\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"8\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1d\n" +
+	"\n" +
+	"all_payers\x18\x06 \x01(\bR\tallPayers\"8\n" +
 	"\fAccountRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\x82\x01\n" +

@@ -16,7 +16,8 @@ import (
 const minNoOpInterval = time.Second
 
 // checkConfigVersion refuses the call in ctx if target may have changed between the version that it names and currentVersion.
-// isChange is that of ChangeIndex.hasConflict.
+// It also refuses a call that names none, since nothing shows how long that was in transit. A change of the limit rules is exempt:
+// it has an ID, under which its caller resends it until it has an outcome. isChange is that of ChangeIndex.hasConflict.
 func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, currentVersion uint64, isChange bool) error {
 	info, isCall := connect.CallInfoForServerContext(ctx)
 	if !isCall {
@@ -24,10 +25,13 @@ func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, c
 	}
 	requested, current := info.RequestHeader().Get(rpc.ConfigVersionHeader), strconv.FormatUint(currentVersion, 10)
 	requestedVersion, err := strconv.ParseUint(requested, 10, 64)
-	if requested == "" || err == nil && !s.Changes.hasConflict(target, requestedVersion, currentVersion, isChange) {
+	if requested == "" && target == limitRulesTarget || err == nil && !s.Changes.hasConflict(target, requestedVersion, currentVersion, isChange) {
 		return nil
 	}
 	info.ResponseHeader().Set(rpc.ConfigVersionHeader, current)
+	if requested == "" {
+		return connect.NewError(connect.CodeAborted, rpc.MissingConfigVersionMessage)
+	}
 	return connect.Errorf(connect.CodeAborted, "the header %s is %.20q, but the call's target may have changed up to version %s", rpc.ConfigVersionHeader, requested, current)
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -33,6 +34,8 @@ type recordingClient struct {
 	handler http.Handler
 	// beforeCall, if set, runs while a request is in transit.
 	beforeCall func()
+	// getVersion, if set, returns the rpc.ConfigVersionHeader of a request that has none.
+	getVersion func() uint64
 	replays    []func() *http.Response
 }
 
@@ -41,6 +44,10 @@ func (c *recordingClient) Do(request *http.Request) (*http.Response, error) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		return nil, err
+	}
+	addsVersion := c.getVersion != nil && request.Header.Get(rpc.ConfigVersionHeader) == ""
+	if addsVersion {
+		request.Header.Set(rpc.ConfigVersionHeader, fmt.Sprint(c.getVersion()))
 	}
 	serve := func() *http.Response {
 		recorder, copied := httptest.NewRecorder(), request.Clone(c.ctx)
@@ -52,7 +59,13 @@ func (c *recordingClient) Do(request *http.Request) (*http.Response, error) {
 		c.beforeCall()
 	}
 	c.replays = append(c.replays, serve)
-	return serve(), nil
+	response := serve()
+	// The model may report a conflict for a committed proposal.
+	for attempt := 0; addsVersion && response.Header.Get(rpc.ConfigVersionHeader) != "" && attempt < maxChangeAttempts; attempt++ {
+		request.Header.Set(rpc.ConfigVersionHeader, response.Header.Get(rpc.ConfigVersionHeader))
+		response = serve()
+	}
+	return response, nil
 }
 
 // remoteFixture calls a service through a recordingClient.
@@ -63,6 +76,7 @@ type remoteFixture struct {
 	service      *Service
 	admin        pollardv1connect.AdminServiceClient
 	backup       pollardv1connect.BackupServiceClient
+	ledger       pollardv1connect.LedgerServiceClient
 }
 
 func newRemoteFixture(t *testing.T) *remoteFixture { return newRemoteFixtureAtVersion(t, version.V4) }
@@ -74,10 +88,13 @@ func newRemoteFixtureAtVersion(t *testing.T, activeVersion uint32) *remoteFixtur
 	s.Register(server)
 	f := &remoteFixture{recordingClient: recordingClient{ctx: newAdminContext(t), handler: mux}, model: m, service: s}
 	f.openLocation = func() objectstore.Store { return objectstoretest.New("/history") }
+	f.getVersion = func() uint64 { return m.view.Config.GetVersion() }
+	pollardv1connect.RegisterLedgerServiceHandler(server, offsetService{admin: s})
 	(&BackupService{Admin: s, OpenLocation: func(string) (objectstore.Store, error) { return f.openLocation(), nil }}).Register(server)
 	connecthttp.Mount(mux, server)
 	connection := connect.NewClient(connecthttp.NewTransport(f, "http://node.invalid"))
 	f.admin, f.backup = pollardv1connect.NewAdminServiceClient(connection), pollardv1connect.NewBackupServiceClient(connection)
+	f.ledger = pollardv1connect.NewLedgerServiceClient(connection)
 	requireNoError(t, createReadToken(f.ctx, s, "shop", 0))
 	return f
 }

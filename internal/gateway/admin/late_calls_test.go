@@ -12,6 +12,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/placement"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -21,66 +22,24 @@ func newCreation(name string) *pollardv1.CreateTokenRequest {
 	return &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}}, SecretHash: hash, IsNewSecret: true}
 }
 
-// runWithoutPause advances the time as on a node that keeps running.
-func (f *remoteFixture) runWithoutPause(duration time.Duration) {
-	for range duration / ProgressInterval {
-		time.Sleep(ProgressInterval)
-		f.service.Changes.RecordProgress()
-	}
-}
-
 func TestLateCallWithoutTheHeaderUndoesNoLaterChange(t *testing.T) {
 	for name, call := range reversibleCalls {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := newRemoteFixture(t)
-				f.service.Changes.RecordProgress()
-				// Other nodes serve the two calls, of which this one learns when it resumes.
-				f.service.Changes = new(ChangeIndex)
-				f.model.isChangeIndexPaused = true
-				requireNoError(t, call(t.Context(), f, false))
-				requireNoError(t, call(t.Context(), f, true))
-				time.Sleep(minPauseDuration)
-				f.service.Changes = &f.model.changes
-				f.model.resumeChangeIndex()
-				requireNoError(t, f.replayCalls(f.replays[:1]))
-			})
-		})
-	}
-}
-
-func TestPauseRefusesOnlyChangedTargetsAndOnlyBriefly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newRemoteFixture(t)
-		f.service.Changes.RecordProgress()
-		time.Sleep(minPauseDuration)
-		requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
-		// A second pause follows before the node has read its sockets.
-		time.Sleep(time.Minute)
-		if err := reversibleCalls["drain"](t.Context(), f, true); connect.CodeOf(err) != connect.CodeUnavailable {
-			t.Errorf("the call after the pauses returns %v, expected the code unavailable", err)
-		}
-		requireNoError(t, reversibleCalls["proof time"](t.Context(), f, false))
-		f.runWithoutPause(backlogDuration)
-		for _, isUndo := range []bool{true, false, true} {
-			requireNoError(t, reversibleCalls["drain"](t.Context(), f, isUndo))
-		}
-	})
-}
-
-func TestLateCallIsRefusedAfterASlowCheckOfItsToken(t *testing.T) {
-	for _, secondPauseDuration := range []time.Duration{0, minPauseDuration} {
-		synctest.Test(t, func(t *testing.T) {
 			f := newRemoteFixture(t)
-			f.service.Changes.RecordProgress()
-			time.Sleep(minPauseDuration)
-			requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
-			f.ctx = rpc.WithArrivalTime(f.ctx, time.Now())
-			f.runWithoutPause(2 * backlogDuration)
-			time.Sleep(secondPauseDuration)
-			if err := reversibleCalls["drain"](t.Context(), f, true); connect.CodeOf(err) != connect.CodeUnavailable {
-				t.Errorf("with a second pause of %v, the call that arrived after the first returns %v, expected the code unavailable", secondPauseDuration, err)
+			getVersion := f.getVersion
+			f.getVersion = nil
+			ctx, info := connect.NewClientContext(t.Context())
+			err := call(ctx, f, false)
+			if reported := info.ResponseHeader().Get(rpc.ConfigVersionHeader); connect.CodeOf(err) != connect.CodeAborted || reported != fmt.Sprint(getVersion()) {
+				t.Errorf("the call returns %v with version %q, expected the code aborted with version %d", err, reported, getVersion())
 			}
+			if !nodepool.IsPermanent(err) {
+				t.Errorf("the SDK would repeat the call after %v", err)
+			}
+			f.getVersion = getVersion
+			requireNoError(t, call(t.Context(), f, false))
+			requireNoError(t, call(t.Context(), f, true))
+			requireNoError(t, f.replayCalls(f.replays[:1]))
 		})
 	}
 }

@@ -64,7 +64,7 @@ func (x *ChangeIndex) findPause(startTime time.Time) (configVersion uint64, isFo
 	return x.pauses.configVersion, startTime.Before(x.pauses.backlogEndTime)
 }
 
-// checkPause is checkConfigVersion for a call without rpc.ConfigVersionHeader, which began at startTime. Its caller may have given up
+// checkPause is checkConfigVersion for a change of the limit rules without rpc.ConfigVersionHeader, which began at startTime. Its caller may have given up
 // during a pause of this node, and may since have changed target through another one.
 func (s *Service) checkPause(ctx context.Context, target configTarget, startTime time.Time, currentVersion uint64, isChange bool) error {
 	if info, isCall := connect.CallInfoForServerContext(ctx); !isCall || info.RequestHeader().Get(rpc.ConfigVersionHeader) != "" {

@@ -35,7 +35,7 @@ func TestUnsafeChangeIsRefusedWithItsCause(t *testing.T) {
 		}))
 	}
 	createToken := func(name string, scopes ...string) error {
-		return getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: scopes}}))
+		return getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{AllPayers: true, Name: name, Scopes: scopes}}))
 	}
 	for expected, err := range map[string]error{
 		`token "root" already exists`:        createToken("root", "read"),
@@ -71,7 +71,7 @@ func TestTokenChangesSurviveAConflictWithTheirOwnProposal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, s := newModel(t, 1, 3, 0, 3)
 		for range 20 {
-			created, err := s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: "shop", Scopes: []string{"read"}}})
+			created, err := s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{AllPayers: true, Name: "shop", Scopes: []string{"read"}}})
 			requireNoError(t, err)
 			hash := sha256.Sum256([]byte(created.GetSecret()))
 			if tokens := m.view.Config.GetTokens(); len(tokens) != 2 || !bytes.Equal(tokens[1].GetHash(), hash[:]) {
@@ -87,7 +87,7 @@ func TestTokenChangesSurviveAConflictWithTheirOwnProposal(t *testing.T) {
 func TestRevocationKeepsEveryCallerID(t *testing.T) {
 	m, s := newModel(t, 1, 3, 0, 3)
 	for _, name := range []string{"first", "second", "third"} {
-		requireNoError(t, getError(s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}}})))
+		requireNoError(t, getError(s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{AllPayers: true, Name: name, Scopes: []string{"read"}}})))
 		if name == "second" {
 			requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: "first"})))
 		}
@@ -102,7 +102,7 @@ func TestTokenCannotCreateOneThatOutlivesIt(t *testing.T) {
 	expiry := time.Now().Add(time.Hour).Truncate(time.Microsecond)
 	ctx := auth.WithCaller(t.Context(), &auth.Caller{Grant: auth.NewGrant(&wire.TokenConfig{Scopes: []string{"admin"}, ExpiresAt: expiry.UnixMicro()})})
 	for name, expiresAt := range map[string]*timestamppb.Timestamp{"never": nil, "later": timestamppb.New(expiry.Add(time.Second)), "same": timestamppb.New(expiry)} {
-		err := getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}, ExpiresAt: expiresAt}}))
+		err := getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{AllPayers: true, Name: name, Scopes: []string{"read"}, ExpiresAt: expiresAt}}))
 		if (err == nil) != (name == "same") {
 			t.Errorf("the creation of token %q returns %v", name, err)
 		}
@@ -114,7 +114,7 @@ func TestNewTokenMustExpireAfterTheLedgerTime(t *testing.T) {
 		m, s := newModel(t, 1, 3, 0, 3)
 		m.view.Timestamp = block.NewTimestamp(time.Now().Add(-clockOffset))
 		for _, lifetime := range []time.Duration{0, time.Second} {
-			token := &pollardv1.Token{Name: "brief", Scopes: []string{"read"}, ExpiresAt: timestamppb.New(m.view.Timestamp.Time().Add(lifetime))}
+			token := &pollardv1.Token{AllPayers: true, Name: "brief", Scopes: []string{"read"}, ExpiresAt: timestamppb.New(m.view.Timestamp.Time().Add(lifetime))}
 			if err := getError(s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: token})); (err == nil) != (lifetime > 0) {
 				t.Errorf("with a clock offset of %v, a lifetime of %v returns %v", clockOffset, lifetime, err)
 			}

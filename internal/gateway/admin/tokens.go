@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -62,6 +63,9 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 	}
 	// A repeated creation is not recorded as a no-op call, with which a token could delay its own revocation.
 	_, err = s.stepTarget(ctx, newTokenTarget(token.GetName()), "create token "+token.GetName(), func(config *wire.Config) (bool, error) {
+		if len(token.GetPayers()) == 0 && !request.GetToken().GetAllPayers() && chain.GetActiveVersion(config) >= version.V6 {
+			return false, connect.NewError(connect.CodeInvalidArgument, "payers is empty, expected at least one range, or allPayers for a token that may debit every account")
+		}
 		return false, addToken(config, token, caller, request)
 	})
 	return response, err
@@ -109,6 +113,9 @@ func (s *Service) parseToken(public *pollardv1.Token) (*wire.TokenConfig, error)
 	if count := len(public.GetPayers()); count > maxPayerRanges {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "payers has %d ranges, above the limit of %d", count, maxPayerRanges)
 	}
+	if public.GetAllPayers() && len(public.GetPayers()) > 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "payers and allPayers are both set, expected one of them")
+	}
 	for index, payers := range public.GetPayers() {
 		first, last := payers.GetFirst(), cmp.Or(payers.GetLast(), payers.GetFirst())
 		if first == 0 || first > last {
@@ -127,7 +134,7 @@ func (s *Service) parseToken(public *pollardv1.Token) (*wire.TokenConfig, error)
 }
 
 func buildToken(token *wire.TokenConfig) *pollardv1.Token {
-	public := &pollardv1.Token{Name: token.GetName(), Scopes: token.GetScopes(), RateLimit: token.GetRateLimit()}
+	public := &pollardv1.Token{Name: token.GetName(), Scopes: token.GetScopes(), RateLimit: token.GetRateLimit(), AllPayers: len(token.GetPayers()) == 0}
 	for _, payers := range token.GetPayers() {
 		public.Payers = append(public.Payers, &pollardv1.AccountRange{First: payers.GetFirst(), Last: payers.GetLast()})
 	}

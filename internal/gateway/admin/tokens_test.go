@@ -17,7 +17,7 @@ import (
 )
 
 func createReadToken(ctx context.Context, s *Service, name string, rateLimit uint64) error {
-	return getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}, RateLimit: rateLimit}}))
+	return getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}, RateLimit: rateLimit, AllPayers: true}}))
 }
 
 func TestRevocationWaitsOutANodeThatDoesNotConfirmIt(t *testing.T) {
@@ -87,5 +87,36 @@ func TestLateCreationDoesNotRestoreARevokedToken(t *testing.T) {
 	requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"})))
 	if count := len(m.view.Config.GetRevokedTokenDigests()); count != maxRevokedTokenNames {
 		t.Errorf("the configuration has %d digests, expected %d", count, maxRevokedTokenNames)
+	}
+}
+
+func TestTokenGetsAllPayersOnlyOnRequest(t *testing.T) {
+	payers := []*pollardv1.AccountRange{{First: 7}}
+	for _, test := range []struct {
+		activeVersion uint32
+		token         *pollardv1.Token
+		isCreated     bool
+	}{
+		{version.V6, &pollardv1.Token{}, false},
+		{version.V6, &pollardv1.Token{AllPayers: true}, true},
+		{version.V6, &pollardv1.Token{Payers: payers}, true},
+		{version.V6, &pollardv1.Token{Payers: payers, AllPayers: true}, false},
+		{version.V5, &pollardv1.Token{}, true},
+		{version.V5, &pollardv1.Token{AllPayers: true}, true},
+	} {
+		m, s := newModel(t, 1, 6, 3, 3)
+		m.view.Config.ActiveVersion = test.activeVersion
+		test.token.Name, test.token.Scopes = "shop", []string{"transfer"}
+		_, err := s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: test.token})
+		if (err == nil) != test.isCreated || err != nil && connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("the creation of %v in version %d returns %v, expected success %v", test.token, test.activeVersion, err, test.isCreated)
+		}
+		listed, err := s.ListTokens(t.Context(), nil)
+		requireNoError(t, err)
+		for _, token := range listed.GetTokens() {
+			if token.GetAllPayers() != (len(token.GetPayers()) == 0) || token.GetName() == "shop" && !test.isCreated {
+				t.Errorf("after the creation of %v, the list has %v", test.token, token)
+			}
+		}
 	}
 }

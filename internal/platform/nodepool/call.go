@@ -35,8 +35,10 @@ func IsPermanent(err error) bool {
 	}
 	switch rpcError.Code() {
 	case connect.CodeUnavailable, connect.CodeInternal, connect.CodeUnknown, connect.CodeCanceled,
-		connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeAborted:
+		connect.CodeDeadlineExceeded, connect.CodeResourceExhausted:
 		return false
+	case connect.CodeAborted:
+		return rpcError.Message() == rpc.MissingConfigVersionMessage
 	default:
 		return true
 	}

@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
-// ConfigVersionHeader makes an admin call fail if its target has changed since that version. A refusal has the current one.
+// ConfigVersionHeader is required of an admin call, which fails if its target has changed since that version. A refusal has the current one.
 // Earlier releases ignore a header, whereas they may refuse an unknown field.
 const ConfigVersionHeader = "Pollard-Config-Version"
+
+// MissingConfigVersionMessage is the message of the error that refuses a change without ConfigVersionHeader.
+const MissingConfigVersionMessage = "the header " + ConfigVersionHeader + " is missing: repeat the call with the value that this response has in that header"
 
 type arrivalTimeKey struct{}
 

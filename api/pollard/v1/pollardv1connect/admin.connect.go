@@ -195,7 +195,7 @@ type AdminServiceClient interface {
 	// admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
 	// operations, which takes 10.5 s if a node does not answer.
 	// Behind nginx, give it a deadline below 10 s. A repeat succeeds, until 256 later revocations make it not_found. Either
-	// answer cancels an abandoned CreateToken of that name that has Pollard-Config-Version.
+	// answer cancels an abandoned CreateToken of that name.
 	//
 	// At a revocation or an expiry, an open unary submission ends with its receipts so far, another unary change with
 	// unavailable, and a read or a stream with unauthenticated. A node that is cut off from the orderers refuses submissions
@@ -255,7 +255,7 @@ type AdminServiceHandler interface {
 	// admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
 	// operations, which takes 10.5 s if a node does not answer.
 	// Behind nginx, give it a deadline below 10 s. A repeat succeeds, until 256 later revocations make it not_found. Either
-	// answer cancels an abandoned CreateToken of that name that has Pollard-Config-Version.
+	// answer cancels an abandoned CreateToken of that name.
 	//
 	// At a revocation or an expiry, an open unary submission ends with its receipts so far, another unary change with
 	// unavailable, and a read or a stream with unauthenticated. A node that is cut off from the orderers refuses submissions
