@@ -118,7 +118,7 @@ func TestUniqueReferenceThatThePreviousReleaseArchivedIsFound(t *testing.T) {
 
 func TestWaivedArchiveIsUnavailableUntilItIsTheLocation(t *testing.T) {
 	t.Parallel()
-	c, location := startWithArchive(t, previousRelease)
+	c, location := startWithArchive(t, version4Release)
 	c.RunCommand(t, "cluster", "finish-upgrade", "--waive-archive").RequireSuccess(t)
 	c.RunCommand(t, "transfer", "--from=5", "--to=6", "--amount=1").RequireSuccess(t)
 	c.RunCommand(t, "account", "create", "--unique", "--reference", "new").RequireSuccess(t)
@@ -134,7 +134,7 @@ func TestWaivedArchiveIsUnavailableUntilItIsTheLocation(t *testing.T) {
 
 func TestHistoryExpiresAboveALostArchive(t *testing.T) {
 	t.Parallel()
-	c, archive := startWithArchive(t, previousRelease)
+	c, archive := startWithArchive(t, version4Release)
 	harness.RequireNoError(t, os.RemoveAll(archive))
 	c.RunCommand(t, "cluster", "finish-upgrade", "--waive-archive").RequireSuccess(t)
 	output := c.RunCommand(t, "cluster", "set-history", "--location", t.TempDir(), "--local-retention=1s", "--discard-lost-history").RequireSuccess(t)

@@ -15,7 +15,9 @@ import (
 
 const (
 	// previousRelease is the commit of the release whose newest cluster version is version.Max-1.
-	previousRelease = "34da23f"
+	previousRelease = "a0d667e3"
+	// version4Release is the commit of the release that runs cluster versions 3 and 4.
+	version4Release = "34da23f"
 	// version3Release is the commit of the release whose only cluster version is 3.
 	version3Release = "1a356d4"
 )
@@ -24,7 +26,7 @@ var (
 	// unversionedReleases has the commits of the releases from before cluster versions, oldest first.
 	unversionedReleases = []string{"b282e22", "73e1cfb"}
 	// earlierReleases has the commit of each earlier release, oldest first.
-	earlierReleases = slices.Concat(unversionedReleases, []string{version3Release, previousRelease})
+	earlierReleases = slices.Concat(unversionedReleases, []string{version3Release, version4Release, previousRelease})
 )
 
 var runsAll = flag.Bool("all", false, "also run the tests that build earlier releases, and restart one process at a time in the rolling upgrade")

@@ -80,10 +80,10 @@ func TestProcessesLeftOnAnEarlierReleaseAreExcluded(t *testing.T) {
 	}
 }
 
-// The previous release can run both version 3 and version 4, so its range of versions overlaps with this release's.
+// Release 4 can run both version 3 and version 4, so its range of versions overlaps with this release's.
 func TestOnlyAMajorityOfThisReleaseEndsVersion3OfAnEarlierOne(t *testing.T) {
 	t.Parallel()
-	previousBinary := buildRelease(t, previousRelease).Binary
+	previousBinary := buildRelease(t, version4Release).Binary
 	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary, harness.Options{Accounts: 10, Shards: 2})
 	pay(t, c)
 	restartOnBinary(t, c, previousBinary)

@@ -67,7 +67,7 @@ func TestUpgradeRequiresTheLoadOfAnEarlierImport(t *testing.T) {
 	accounts := strings.Join([]string{"reference,shard,balance", importedReference + ",0,5", "caf\u00e9,0,5", "cafe\u0301,0,5"}, "\n")
 	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary, harness.Options{GenesisFile: writeFile(t, accounts), Shards: 1})
 	c.RunCommand(t, "account", "create", "--unique", "--reference", reservedReference).RequireSuccess(t)
-	restartOnBinary(t, c, buildRelease(t, previousRelease).Binary)
+	restartOnBinary(t, c, buildRelease(t, version4Release).Binary)
 	waitForProblems(t, c, "")
 	c.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
 

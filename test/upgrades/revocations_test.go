@@ -11,7 +11,7 @@ import (
 
 func TestRevocationsBesideThePreviousReleaseOutlastTheUpgrade(t *testing.T) {
 	t.Parallel()
-	earlierBinary, binary := buildRelease(t, previousRelease).Binary, harness.GetBinary(t)
+	earlierBinary, binary := buildRelease(t, version4Release).Binary, harness.GetBinary(t)
 	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1, Provers: 1})
 	runCommand := func(binary string, arguments ...string) harness.Result {
 		return harness.RunBinary(t, binary, append(arguments, "--client-config", c.GetClientConfigPath())...)

@@ -10,7 +10,7 @@ import (
 
 // startPreviousWithLocation returns a cluster of the previous release whose location has a payment.
 func startPreviousWithLocation(t *testing.T) (c *harness.Cluster, previousBinary, location string) {
-	previousBinary, location = buildRelease(t, previousRelease).Binary, t.TempDir()
+	previousBinary, location = buildRelease(t, version4Release).Binary, t.TempDir()
 	c = harness.StartWithBinary(t, previousBinary, harness.Options{Accounts: 10, Shards: 1, Provers: 1, Arguments: []string{"--history-location", location}})
 	pay(t, c)
 	c.RunCommand(t, "backup", "--to", location).RequireSuccess(t)
