@@ -334,6 +334,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A hung disk under a mapped table stops the whole node](hung-mapped-read.md) **(open)**
 - [Limits of disks, logs and calibration](limits-of-hosts.md)
 - [A node that was moved out of a shard and back deleted a final block](operator-returned-replica-deletes-final-block.md)
+- [The automatic repair deleted the only copies of final blocks](repair-deletes-acknowledged-bodies.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md) **(open)**
 - [A replica's rebuild needed space for all expired history](rebuild-keeps-expired-history.md)
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)

@@ -31,6 +31,7 @@ var faults = []fault{
 	{"slow disk", func(s *simulation) func() { return s.slowDisk(s.drawVictim()) }},
 	{"damaged disk", (*simulation).damageDisk},
 	{"damaged disk while other holders are unreachable", (*simulation).damageLastHolders},
+	{"damaged stores while proposals are in flight", (*simulation).damageReplicasDuringProposals},
 	{"pause", func(s *simulation) func() { return s.pause(s.drawVictim()) }},
 	{"pause of several", func(s *simulation) func() { return s.pause(s.drawGroup()...) }},
 	{"graceful restart", func(s *simulation) func() { return s.drainNode(drawElement(s.Scheduler, s.nodes...)) }},

@@ -39,8 +39,9 @@ func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes [
 	} else {
 		sources = env.listSources(func(status *wire.ReplicaStatus) bool { return hasBlock(status, first) })
 		if len(sources) == 0 {
-			// A peer that has not committed the block may still have saved its body.
-			sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
+			// A peer that has not committed the block may still have saved its body, even in a damaged store. That is read slowly.
+			isOverdue := f.isOverdue(env, first)
+			sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 || isOverdue })
 		}
 	}
 	if len(sources) == 0 {

@@ -183,7 +183,15 @@ func (c *committer) readBodies() {
 
 func (c *committer) fetchBodies() {
 	first := &c.entries[0].Header
-	if c.storage.isSaving(first.BodyHash) || c.bodies.pollRequest(c.env, first.Number) || c.maybeReadExpiredBlocks() ||
+	if c.storage.isSaving(first.BodyHash) {
+		return
+	}
+	// The cache outlasts a store whose copy of the body has become unreadable.
+	if cached := c.cache.findByBody(first.BodyHash); cached != nil && isBodyAllowed(c.env.view.Config, c.env.Shard, first.Number, cached.body) {
+		c.storage.saveBody(cached.bodyHash, cached.body, func() {})
+		return
+	}
+	if c.bodies.pollRequest(c.env, first.Number) || c.maybeReadExpiredBlocks() ||
 		c.repairer.maybeStart() && !c.repairer.shouldReplayDuringCopy() {
 		return
 	}
@@ -205,9 +213,8 @@ func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
 	if number <= tipNumber || c.env.getStatus().IsExcluded(received.id.Epoch, number) || !isBodyAllowed(c.env.view.Config, c.env.Shard, number, received.body) {
 		return
 	}
-	// A replica that is about to replace its store takes no responsibility for later bodies than it has. Its copy waits
-	// until those are ordered, which may need its acknowledgement of them and of their predecessors.
-	if message.GetRequiresAcknowledgement() && (c.storage.isRebuilding || c.repairer.prefersCopy() && !c.repairer.hasBodyAbove(number-1)) {
+	// A replica that is about to replace its store takes no responsibility for further bodies.
+	if message.GetRequiresAcknowledgement() && (c.storage.isRebuilding || c.repairer.prefersCopy()) {
 		return
 	}
 	if index := number - tipNumber - 1; index < block.Number(len(c.entries)) {

@@ -47,7 +47,7 @@ const (
 	downloadingHistory historyCopyPhase = iota
 	// replayingBlocks commits there the blocks that the state-only store has gained since.
 	replayingBlocks
-	// switchingStores has closed the state-only store and holds storage.isChanging. It moves the last blocks and the saved bodies.
+	// switchingStores has closed the state-only store and holds storage.isChanging. It moves the last blocks.
 	switchingStores
 )
 
@@ -170,7 +170,8 @@ func (h *historyCopier) advance() {
 	case !attempt.complete.FlushTip():
 		h.pauseAttempt(flushPollInterval)
 	default:
-		h.moveSavedBodies()
+		attempt.isWaiting = true
+		attempt.complete.Close(h.installCompleteStore)
 	}
 }
 
@@ -272,28 +273,6 @@ func (h *historyCopier) closeStateOnlyStore() {
 	h.storage.close(func() {
 		h.storage.isChanging = true
 		h.resumeAttempt()
-	})
-}
-
-// moveSavedBodies keeps the bodies that may count towards a majority, and then installs the complete store.
-func (h *historyCopier) moveSavedBodies() {
-	attempt := h.attempt
-	saved := attempt.stateOnly.ListSavedBodies()
-	bodies := make([][]byte, len(saved))
-	h.runStep(func() (err error) {
-		for index := 0; index < len(saved) && err == nil; index++ {
-			bodies[index], err = attempt.stateOnly.ReadBody(saved[index].Number, saved[index].Hash)
-		}
-		return err
-	}, func() {
-		if attempt.failure != nil {
-			return
-		}
-		for index, body := range bodies {
-			attempt.complete.SaveBody(saved[index].Hash, body, func() {})
-		}
-		attempt.isWaiting = true
-		attempt.complete.Close(h.installCompleteStore)
 	})
 }
 

@@ -25,9 +25,8 @@ type rebuilder struct {
 	storage  *storage
 	repairer *repairer
 
-	// installer is non-nil during a rebuild, and isFinishing is set during its last read of the damaged log.
-	installer   *store.Installer
-	isFinishing bool
+	// installer is non-nil during a rebuild.
+	installer *store.Installer
 	// timer measures the time since the new store reached tipNumber. Its timeout is also the wait after a failure.
 	timer     detector.ProgressTimer
 	tipNumber block.Number
@@ -37,13 +36,13 @@ type rebuilder struct {
 // tick reports whether a rebuild occupies the storage.
 func (r *rebuilder) tick() bool {
 	switch storage := r.storage; {
-	case storage.isChanging || r.isFinishing:
+	case storage.isChanging:
 	case r.installer == nil:
 		r.maybeStart()
 	case !storage.isRebuilding:
 		r.abort(errRebuildFailed)
 	case storage.tip.Header.Number >= storage.damageNumber:
-		r.finish()
+		r.install()
 	case r.env.condition.DiskLow:
 		r.abort(errRebuildDiskLow)
 	default:
@@ -96,28 +95,6 @@ func (r *rebuilder) checkProgress() {
 	case r.timer.Tick(election.TickInterval, chunkTimeout):
 		r.abort(errRebuildStalled)
 	}
-}
-
-// finish installs the new store. It first adds the later bodies of the damaged one, which may count towards a majority.
-func (r *rebuilder) finish() {
-	env, storage := r.env, r.storage
-	storeID, salvager, tipNumber, status := storage.id, storage.salvager, storage.tip.Header.Number, *env.getStatus()
-	var bodies [][]byte
-	var err error
-	r.isFinishing = true
-	env.Loop.Go(func() { bodies, err = salvager.ReadBodiesAbove(tipNumber, status.IsExcluded) }, func() {
-		r.isFinishing = false
-		switch {
-		case env.isClosed || storage.id != storeID:
-		case err != nil:
-			r.abort(err)
-		default:
-			for _, body := range bodies {
-				storage.store.SaveBody(block.HashBody(body), body, func() {})
-			}
-			r.install()
-		}
-	})
 }
 
 func (r *rebuilder) install() {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
@@ -70,20 +68,13 @@ func (r *repairer) recordLocationResult(err error) {
 	}
 }
 
-// isCoveredBy reports whether a copy that ends at tipNumber makes the whole store redundant. The store may hold a body
-// that counts towards a majority, and that the copy's source lacks.
+// isCoveredBy reports whether a copy that ends at tipNumber has every block that the store has committed, and is worth its
+// installation. That keeps the store's later bodies: see store.Installer.Finish.
 func (r *repairer) isCoveredBy(tipNumber block.Number) bool {
 	if !r.storage.isInService() {
 		return tipNumber >= r.storage.damageNumber
 	}
-	return tipNumber > r.storage.tip.Header.Number && !r.hasBodyAbove(tipNumber)
-}
-
-// hasBodyAbove reports whether the store has saved a body above number that is ordered or still may be.
-func (r *repairer) hasBodyAbove(number block.Number) bool {
-	return slices.ContainsFunc(r.storage.store.ListSavedBodies(), func(saved store.SavedBody) bool {
-		return saved.Number > number && !r.env.getStatus().IsExcluded(saved.Epoch, saved.Number)
-	})
+	return tipNumber > r.storage.tip.Header.Number
 }
 
 // listCopySources returns the connected peers whose complete store could replace this one.

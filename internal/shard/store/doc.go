@@ -57,8 +57,9 @@
 // pauses for 30 to 90 minutes between passes. A lack of file descriptors or kernel memory is not damage, and an I/O error
 // may pass, so the owner then opens the store again every 2 s. A damaged store keeps its files until it is replaced.
 //
-// A replacement is written to shard-NNNN.staging, verified, renamed to shard-NNNN.complete, and then takes the store's
-// place. A restart completes or discards it. A state-only store gets its history in shard-NNNN.history, which needs disk
+// A replacement is written to shard-NNNN.staging, verified, given the old log's intact bodies above its tip
+// (kept_bodies.go), renamed to shard-NNNN.complete, and then takes the store's place. A restart completes or discards it.
+// A state-only store gets its history in shard-NNNN.history, which needs disk
 // space for the newer blocks twice, and memory for a second state. Package replica decides whether the files come from a
 // peer, from the intact blocks of all replicas, or from the location. Starting from the location's snapshot expires the
 // history of all shards up to that snapshot.

@@ -100,8 +100,8 @@ func (i *Installer) Verify() error {
 	return nil
 }
 
-// Finish calls Verify unless that has succeeded, and replaces the directory, whose store must be closed. After a
-// crash, Open finds either the old store or the whole copy.
+// Finish calls Verify unless that has succeeded, and replaces the directory, whose store must be closed. The copy first
+// gets that store's later bodies. After a crash, Open finds either the old store or the whole copy.
 func (i *Installer) Finish() error {
 	if !i.isCopyVerified {
 		if err := i.Verify(); err != nil {
@@ -113,6 +113,9 @@ func (i *Installer) Finish() error {
 		if err := completeInstallation(i.fs, i.directory); err != nil {
 			return err
 		}
+	}
+	if err := i.keepLaterBodies(); err != nil {
+		return fmt.Errorf("keep the later bodies of %s: %w", i.directory, err)
 	}
 	if err := disk.Rename(i.fs, i.staging, i.directory+completeSuffix); err != nil {
 		return err

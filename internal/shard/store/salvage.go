@@ -35,7 +35,7 @@ type Salvager struct {
 type salvagedSegment struct {
 	id   uint32
 	path string
-	// minNumber and maxNumber bound the numbers of its bodies. Before a scan they exclude none.
+	// minNumber and maxNumber bound the numbers of its bodies. Before a scan only the manifest limits them.
 	minNumber, maxNumber block.Number
 	bodies               map[block.Hash]savedBody
 	hasReadError         bool
@@ -90,14 +90,14 @@ func (s *Salvager) ReadBody(number block.Number, hash block.Hash) (encoded []byt
 	return nil, ErrNotFound
 }
 
-// ReadBodiesAbove returns the encodings of the intact bodies above number that do not satisfy isExcluded, in log order.
-func (s *Salvager) ReadBodiesAbove(number block.Number, isExcluded func(block.Epoch, block.Number) bool) (bodies [][]byte, _ error) {
+// readBodiesAbove returns the encodings of the intact bodies above number, in log order.
+func (s *Salvager) readBodiesAbove(number block.Number) (bodies [][]byte, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := s.visitSegments(number+1, math.MaxUint64, func(segment *salvagedSegment) error {
 		var hashes []block.Hash
 		for hash, saved := range segment.bodies {
-			if saved.number > number && !isExcluded(saved.epoch, saved.number) {
+			if saved.number > number {
 				hashes = append(hashes, hash)
 			}
 		}
@@ -139,10 +139,15 @@ func (s *Salvager) listSegments() error {
 	}
 	names, err := s.options.FS.List(s.options.Directory)
 	slices.Sort(names)
+	// Without a manifest, no segment can be skipped.
+	listed, _ := readManifest(s.options.FS, s.options.Directory)
 	for _, name := range names {
 		segment := &salvagedSegment{path: s.options.FS.PathJoin(s.options.Directory, name)}
 		if _, scanErr := fmt.Sscanf(name, "%d.log", &segment.id); err == nil && scanErr == nil && name == formatSegmentName(segment.id) {
 			segment.resetIndex()
+			if index := int(segment.id) - int(listed.getFirstSegment()); 0 <= index && index < len(listed.SealedSegments) {
+				segment.maxNumber = listed.SealedSegments[index].MaxNumber
+			}
 			s.segments = append(s.segments, segment)
 		}
 	}

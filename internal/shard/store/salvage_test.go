@@ -56,9 +56,9 @@ func TestSalvagerFindsTheBodiesAfterADamagedRecordHeader(t *testing.T) {
 				t.Errorf("with segments of %d bytes, the blocks %v are lost, expected only 20", segmentBytes, lost)
 			}
 		}
-		bodies, err := salvager.ReadBodiesAbove(57, func(_ block.Epoch, number block.Number) bool { return number == 60 })
-		if expected := [][]byte{f.blocks[57].encoded, f.blocks[58].encoded}; err != nil || !reflect.DeepEqual(bodies, expected) {
-			t.Errorf("ReadBodiesAbove returned %d bodies and %v, expected those of blocks 58 and 59", len(bodies), err)
+		bodies, err := salvager.readBodiesAbove(57)
+		if expected := [][]byte{f.blocks[57].encoded, f.blocks[58].encoded, f.blocks[59].encoded}; err != nil || !reflect.DeepEqual(bodies, expected) {
+			t.Errorf("readBodiesAbove returned %d bodies and %v, expected those of blocks 58 to 60", len(bodies), err)
 		}
 	}
 }

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/node"
+)
+
+// damageDerivedFiles overwrites the start of each file of the shard's store on m, except for the block log.
+func (s *simulation) damageDerivedFiles(m *machine, shard block.ShardID) {
+	fs := m.disk.Mount(s.NewProcess())
+	directory := node.GetShardDirectory(fs, dataDirectory, shard)
+	for _, name := range m.disk.ListFiles() {
+		if strings.TrimPrefix(path.Dir(name), "/") != strings.TrimPrefix(directory, "/") || path.Ext(name) == ".log" {
+			continue
+		}
+		file, err := fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = file.WriteAt([]byte("damage"), 0)
+			err = errors.Join(err, file.Sync(), file.Close())
+		}
+		if err != nil { // Another fault has filled or interrupted the disk.
+			s.logger.Debug("left a file undamaged", "path", name, "error", err)
+		}
+	}
+}
+
+// holdProposals lets the replicas other than lagging save new blocks of the shard, whose proposals wait at the paused orderers.
+func (s *simulation) holdProposals(shard block.ShardID, lagging []*machine) (resumeOrderers, heal func()) {
+	heal = s.blockLinks(lagging, s.findShardLeaders(shard), 1, 1)
+	s.runFor(s.DrawDuration(0, time.Second))
+	resumeOrderers = s.pause(s.orderers...)
+	s.runFor(s.proofTime + 500*time.Millisecond)
+	return resumeOrderers, heal
+}
+
+// findShardLeaders returns the nodes that lead the shard in their own view.
+func (s *simulation) findShardLeaders(shard block.ShardID) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(m *machine) bool {
+		return !m.isRunning() || m.node.Ordering().View() == nil || m.node.Ordering().View().Shards[shard].Leader != m.name
+	})
+}
+
+// damageReplicasDuringProposals damages the stores of any number of a shard's replicas while the others lack its newest blocks.
+// Every block log stays intact, so the damage budget does not apply.
+func (s *simulation) damageReplicasDuringProposals() func() {
+	shard := s.drawShard()
+	replicas := s.listReplicas(shard)
+	followers := excludeMachines(replicas, s.findShardLeaders(shard))
+	lagging := drawSubset(s.Scheduler, min(len(followers), len(replicas)/2), followers)
+	victims := drawElement(s.Scheduler, excludeMachines(replicas, lagging), drawSubset(s.Scheduler, 1+s.Random.IntN(len(replicas)), replicas))
+	resumeOrderers, heal := s.holdProposals(shard, lagging)
+	if scrubInterval := s.shardTuning.Store.ScrubInterval; scrubInterval != 0 {
+		s.budget.hasLatentDamage = true
+		// Otherwise the first victim to find its damage would copy another one's intact log.
+		reconnect := s.blockLinks(victims, excludeMachines(replicas, lagging), 1, 1)
+		for _, m := range victims {
+			s.damageDerivedFiles(m, shard)
+		}
+		s.runFor(2 * scrubInterval)
+		reconnect()
+	} else {
+		s.failReads(victims)
+	}
+	s.runFor(s.DrawDuration(0, 2*time.Second))
+	resumeOrderers()
+	return heal
+}
+
+// failReads makes the stores on the machines close, with a lookup during a short I/O error.
+func (s *simulation) failReads(machines []*machine) {
+	for _, m := range machines {
+		if m.isRunning() && !m.process.IsPaused() {
+			m.disk.ReadError, m.mayFail = syscall.EIO, true
+			s.lookUp(m, s.attempts[:min(len(s.attempts), 100)], nil)
+		}
+	}
+	s.runFor(100 * time.Millisecond)
+	for _, m := range machines {
+		m.disk.ReadError = nil
+	}
+}
+
+func TestRepairKeepsTheBodiesOfAProposalInFlight(t *testing.T) {
+	t.Parallel()
+	for name, isFollowerEmptied := range map[string]bool{"both holders are damaged": false, "one is damaged and one emptied": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, func(p *parameters) { p.shardTuning.Store.ScrubInterval = time.Second })
+			lookups := s.payWithReferences(2)
+			leader := s.findShardLeaders(0)[0]
+			followers := excludeMachines(s.nodes, []*machine{leader})
+			heal := s.blockLinks(followers[1:], []*machine{leader}, 1, 1)
+			transfer := s.newTransfer(2, 4)
+			leader.node.Submit([]block.Operation{transfer}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+			s.runFor(100 * time.Millisecond)
+			resumeOrderers := s.pause(s.orderers...)
+			s.runFor(time.Second)
+			// Neither holder may copy the other's store before that has found its own damage.
+			reconnect := s.blockLinks(s.nodes, s.nodes, 1, 1)
+			s.damageDerivedFiles(leader, 0)
+			s.damageDerivedFiles(followers[0], 0)
+			s.runFor(2 * time.Second)
+			reconnect()
+			s.runFor(2 * time.Second)
+			if count := s.coverage["installing a peer's store"]; count != 2 {
+				t.Fatalf("%d stores were replaced before the block was ordered, expected 2", count)
+			}
+			// The restart leaves no body in memory.
+			restart := s.crash(s.nodes...)
+			if isFollowerEmptied {
+				followers[0].disk = s.NewDisk()
+			}
+			resumeOrderers()
+			heal()
+			restart()
+			s.requireRecovery()
+			s.requireFinalLookups(append(lookups, receipt.Lookup{Key: transfer.Key()}))
+		})
+	}
+}
