@@ -2613,6 +2613,11 @@ components:
     pollard.v1.RecoverClusterRequest:
       additionalProperties: false
       properties:
+        discardAbove:
+          description: Accepts the loss that a refusal has listed, of blocks above this height that may be final.
+          pattern: ^[0-9]+$
+          title: discard_above
+          type: string
         discardLostBlocks:
           description: Also continues each shard whose last blocks no copy has. Such a shard loses its internal operations in those blocks.
           title: discard_lost_blocks
@@ -2623,6 +2628,10 @@ components:
             type: string
           title: lost
           type: array
+        waiveLocationCheck:
+          description: Also resumes if the history location is slow, empty or unreadable. Final blocks that only it has are then lost.
+          title: waive_location_check
+          type: boolean
       title: RecoverClusterRequest
       type: object
     pollard.v1.RecoverClusterResponse:
@@ -3993,8 +4002,8 @@ paths:
       description: |-
         Retires orderers and nodes that are lost for good, and resumes the chain without them. If the orderers have no leader, that
          starts a new generation, and the token is checked against the last configuration that the node knows. It fails with
-         "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
-         survivor or the history location knows to be final.
+         "failed_precondition" if one of them answers, if another orderer, another node or the history location does not, or if it
+         would lose a block that a survivor or the location has or knows to be final.
       operationId: AdminService_RecoverCluster
       parameters:
         - in: header

@@ -63,8 +63,7 @@ Only the two faults of the registrations first showed on real processes. The oth
 - What only a lost node has recorded as final is lost if no surviving log has it, or if it follows the cut. The new generation keeps its IDs from being used again.
 - If a node has seen more than the surviving logs hold, the command refuses, and the way out is a restore from the disks.
 - A survivor that loses its disk while a retired majority of the orderers runs can hear those first. If it is a node, and takes a block from them, the orderers halt as after any fork.
-- A relayed receipt and a backlog note have a height but no chain hash. If a cut-off majority has ordered other blocks at the heights of the kept log's uncommitted end, only the location can show it.
-- A height of the old generation counts as shared up to the end of the kept log, although a cut-off majority may have ordered other blocks at its last heights.
+- The cut, relayed receipts and the heights of the kept end had [further faults](recovery-drops-the-uncommitted-end.md), and so had [the checks](recovery-takes-missing-evidence-for-consent.md).
 
 ## Evidence
 

@@ -28,26 +28,32 @@ func setDeadNodeTimeout(command *cobra.Command, ledger *client.Client, arguments
 
 func newRecoverCommand(flags *clientFlags) *cobra.Command {
 	var lost []string
-	var discardsBlocks bool
+	var discardsBlocks, waivesLocationCheck bool
+	var discardHeight uint64
 	var reportDirectory string
 	command := newChangeCommand(flags, "recover --lost NAMES", "Resume without orderers and nodes that are lost for good, and retire them", 0,
 		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
-			request := &pollardv1.RecoverClusterRequest{Lost: strings.Fields(strings.Join(lost, " ")), DiscardLostBlocks: discardsBlocks}
+			request := &pollardv1.RecoverClusterRequest{Lost: strings.Fields(strings.Join(lost, " ")), DiscardLostBlocks: discardsBlocks, WaiveLocationCheck: waivesLocationCheck}
+			if command.Flags().Changed("discard-above") {
+				request.DiscardAbove = &discardHeight
+			}
 			return recoverCluster(command, &recoveryCaller{call: ledger.CallRunningNode}, request, reportDirectory)
 		})
 	command.Long = `Declare orderers and nodes lost for good. Their certificates are revoked, and the cluster resumes without them.
 If the orderers have no leader, they continue the longest surviving log as a new generation. What only the lost
 processes have reported as final is then lost, so start one of them instead if you can.
 
-The command refuses if a named process answers, if another orderer or node does not, or if it would lose a block
-that a survivor or the history location knows to be final. If most orderers are lost, it waits for their replacements.
-It registers every replacement that runs.
+The command refuses if a named process answers, if another orderer, another node or the history location does not,
+or if it would lose a block that a survivor or the location has or knows to be final. If most orderers are lost, it
+waits for their replacements. It registers every replacement that runs.
 
 With --discard-lost-blocks, a shard whose last blocks neither a running node nor the history location has continues
 without its internal operations in those. The other shards lose nothing. The command writes the debits, new debts and
 lost accounts of each such shard to a file, and the shard then awaits 'pollard cluster reopen-shard'.`
 	command.Flags().StringSliceVar(&lost, "lost", nil, "the `names` of the lost orderers and nodes, separated by commas")
 	command.Flags().BoolVar(&discardsBlocks, "discard-lost-blocks", false, "also continue each shard whose last blocks no copy has")
+	command.Flags().BoolVar(&waivesLocationCheck, "waive-location-check", false, "also resume if the history location is slow, empty or unreadable, and lose the final blocks that only it has")
+	command.Flags().Var(newIntegerValue(&discardHeight), "discard-above", "accept the loss above this `height` that a refusal has listed")
 	command.Flags().StringVar(&reportDirectory, "report-dir", ".", "the `directory` for the files of --discard-lost-blocks")
 	command.MarkFlagsOneRequired("lost", "discard-lost-blocks")
 	return command
@@ -78,17 +84,21 @@ func (c *recoveryCaller) callCoordinator(ctx context.Context, request func(conte
 
 func recoverCluster(command *cobra.Command, caller *recoveryCaller, request *pollardv1.RecoverClusterRequest, reportDirectory string) (string, error) {
 	var response *pollardv1.RecoverClusterResponse
+	isPrinted := map[string]bool{}
 	if err := repeatStep(command, func() (_ string, err error) {
 		response, err = callAdminThrough(command, caller.callAnyNode, adminService.RecoverCluster, request)
+		for _, warning := range response.GetWarnings() {
+			if !isPrinted[warning] {
+				fmt.Fprintln(command.ErrOrStderr(), warning)
+				isPrinted[warning] = true
+			}
+		}
 		if missing := response.GetMissingReplacements(); len(missing) > 0 {
 			return fmt.Sprintf("waiting for replacements of %s: run 'pollard issue NAME --replace' for each, and start it on an empty data directory", strings.Join(missing, ", ")), err
 		}
 		return response.GetWaitingFor(), err
 	}); err != nil {
 		return "", err
-	}
-	for _, warning := range response.GetWarnings() {
-		fmt.Fprintln(command.ErrOrStderr(), warning)
 	}
 	var lines []string
 	if lost := request.GetLost(); len(lost) > 0 {

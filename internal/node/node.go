@@ -87,9 +87,10 @@ type Node struct {
 	routingPacer *submissionPacer
 	forwardMeter *congestion.Meter
 
-	// newestUpdate belongs to the ordering client's loop, and reportPolls to loop.
-	newestUpdate *linkedUpdate
-	reportPolls  map[uint64]*reportPoll
+	// newestUpdate belongs to the ordering client's loop, and reportPolls and diskInventory to loop.
+	newestUpdate  *linkedUpdate
+	diskInventory diskInventory
+	reportPolls   map[uint64]*reportPoll
 
 	stopping, diskLow atomic.Bool
 	// hasConfig is set once OnConfig has had the first view's configuration.

@@ -68,7 +68,7 @@ func (n *Node) createRoutes() {
 		loop := n.routingLoops[shard%len(n.routingLoops)]
 		created := router.New(router.Options{
 			Name: n.options.Name, Incarnation: n.incarnation, Shard: block.ShardID(shard), Loop: loop, Network: n.network,
-			Chain: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking, Meter: n.forwardMeter,
+			Chain: n.ordering, Heights: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking, Meter: n.forwardMeter,
 			GetStepDelay: n.ordering.GetStepDelay, ListImpairedNodes: func() []string { return n.monitor.GetCondition().ImpairedNodes },
 			OnOverload: func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
 		})

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -25,6 +28,14 @@ import (
 
 // maxResumeTime is the promised time from the start of the command to a final payment on every shard.
 const maxResumeTime = 10 * time.Second
+
+// recoveryOptions apply to each runRecovery.
+type recoveryOptions struct {
+	// recoveryFlags, if set, has the request's fields other than Lost.
+	recoveryFlags *pollardv1.RecoverClusterRequest
+	// recoveryLocation, if set, is what the coordinator finds at the location's path.
+	recoveryLocation objectstore.Store
+}
 
 func (m *machine) buildRecoveryHost() forcedrecovery.Host {
 	registration, _ := proto.Marshal(&pollardv1.RegisterProcessRequest{ // It has only valid strings.
@@ -76,7 +87,7 @@ func (s *simulation) startRecovery(lost []*machine, handleRefusal func(error) bo
 // runRecovery runs the steps of `pollard cluster recover` through the surviving nodes and the replacements. It passes a refusal to handleRefusal,
 // which reports whether to repeat the command.
 func (o operator) runRecovery(lost []*machine, handleRefusal func(error) bool) {
-	request := new(pollardv1.RecoverClusterRequest)
+	request := proto.CloneOf(cmp.Or(o.recoveryFlags, new(pollardv1.RecoverClusterRequest)))
 	for _, m := range lost {
 		request.Lost = append(request.Lost, m.name)
 	}
@@ -85,11 +96,17 @@ func (o operator) runRecovery(lost []*machine, handleRefusal func(error) bool) {
 		if slices.ContainsFunc(lost, func(m *machine) bool { return m.node == backend.node && m.enrollmentID == "" }) {
 			return fmt.Errorf("%s is lost", backend.node.Name())
 		}
-		response, err = backend.newRecoveryService().RecoverCluster(ctx, request)
+		service := backend.newRecoveryService()
+		if o.recoveryLocation != nil {
+			service.Recovery.OpenLocation = func(string) (objectstore.Store, error) { return o.recoveryLocation, nil }
+		}
+		response, err = service.RecoverCluster(ctx, request)
 		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeInvalidArgument) && !handleRefusal(err) {
 			return nil
 		} else if missing := response.GetMissingReplacements(); len(missing) > 0 {
 			return fmt.Errorf("%v have no replacement", missing)
+		} else if response.GetWaitingFor() != "" {
+			return errors.New(response.GetWaitingFor())
 		}
 		return err
 	})
@@ -106,6 +123,27 @@ func (s *simulation) recoverCluster(lost ...*machine) {
 		return false
 	})
 	s.waitForOperator()
+}
+
+// recoverAcceptingLoss repeats the command with the --discard-above that a refusal names.
+func (s *simulation) recoverAcceptingLoss(lost ...*machine) {
+	var refusal error
+	s.startRecovery(lost, func(err error) bool {
+		refusal = err
+		return false
+	})
+	s.waitForOperator()
+	if refusal == nil {
+		return
+	}
+	_, advice, _ := strings.Cut(refusal.Error(), "--discard-above ")
+	height, err := strconv.ParseUint(advice, 10, 64)
+	if err != nil {
+		s.failf("the recovery is refused: %v", refusal)
+	}
+	s.recoveryFlags = &pollardv1.RecoverClusterRequest{DiscardAbove: &height}
+	s.recoverCluster(lost...)
+	s.recoveryFlags = nil
 }
 
 // requireRefusal also requires that no process has retired another.
@@ -341,11 +379,61 @@ func TestRecoveryOmitsUncommittedAccountsThatALostMajorityMayHaveIssuedAgain(t *
 			}
 			return s.observeMessage(from, to, message)
 		}
-		s.recoverCluster(append(lost, creator)...)
+		s.recoverAcceptingLoss(append(lost, creator)...)
 		if !appended.GetKeptPosition().IsBefore(appended.GetLastPosition()) {
 			s.failf("the recovery has appended with {%v}, expected it to omit the uncommitted claim", appended)
 		}
 		s.replaceMachines(creator)
+	})
+}
+
+// runUncommittedBlockScenario loses three orderers and a node, and lets the leader append a block with operations, which it cannot commit.
+// script gets the last committed height.
+func runUncommittedBlockScenario(t *testing.T, newOperations func(*simulation) []*block.Operation, script func(s *simulation, lost []*machine, height block.Height)) {
+	t.Helper()
+	runScenario(t, func(s *simulation, shardLeader, _ *machine) {
+		s.runFor(2 * time.Second)
+		height, lost := s.observeNodes(), drawSubset(s.Scheduler, 3, excludeMachines(s.orderers, []*machine{s.findOrderingLeader()}))
+		s.hasOrdererLostData = true
+		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+			if proposal, _ := message.(*wire.Proposal); proposal.GetCommand().GetRun() != nil && lost[0].isRunning() {
+				s.crash(lost...)
+			}
+			return s.observeMessage(from, to, message)
+		}
+		s.submitBatch(shardLeader, newOperations(s), receipt.Options{Timeout: 5 * time.Second, Admin: true})
+		s.runFor(3 * time.Second)
+		s.network.Filter = s.observeMessage
+		s.startReplacements(lost...)
+		s.crash(shardLeader)
+		script(s, append(lost, shardLeader), height)
+		s.replaceMachines(shardLeader)
+	}, func(p *parameters) { p.nodeCount, p.replicaCount, p.proofTime = 3, 3, 200*time.Millisecond })
+}
+
+func TestRecoveryOmitsABlockOfTheSurvivingLogOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	runUncommittedBlockScenario(t, func(s *simulation) []*block.Operation {
+		return []*block.Operation{{Kind: block.KindCreateAccount, ID: block.OperationID{1}, Details: new(block.Details)}}
+	}, func(s *simulation, lost []*machine, height block.Height) {
+		s.requireRefusal(fmt.Sprintf("heights %d to %[1]d, blocks", height+1), lost...)
+		s.recoveryFlags = &pollardv1.RecoverClusterRequest{DiscardAbove: new(uint64(height))}
+		s.recoverCluster(lost...)
+	})
+}
+
+func TestHeightOfAKeptUncommittedBlockIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	runUncommittedBlockScenario(t, func(s *simulation) []*block.Operation { return s.newTransfer(1, 5) }, func(s *simulation, lost []*machine, height block.Height) {
+		s.recoverCluster(lost...)
+		s.observeNodes()
+		ledger := &backend.Ledger{Chain: excludeMachines(s.nodes, lost)[0].node.Ordering()}
+		committedErr := ledger.CheckGeneration(t.Context(), new(uint32(0)), uint64(height))
+		keptErr := ledger.CheckGeneration(t.Context(), new(uint32(0)), uint64(height+1))
+		if !ledger.Chain.View().SharesHeight(0, height+1) || committedErr != nil || connect.CodeOf(keptErr) != connect.CodeFailedPrecondition {
+			s.failf("under %v, heights %d and %d of generation 0 give %v and %v, expected the second to be kept, but refused",
+				s.config.GetGenerations(), height, height+1, committedErr, keptErr)
+		}
 	})
 }
 
@@ -392,6 +480,8 @@ func TestRecoveryIsRefused(t *testing.T) {
 			defer s.crash(lost...)()
 			heal()
 			s.requireRefusal("has passed on a final receipt", lost...)
+			s.restartMachines(survivors[len(survivors)-1])
+			s.requireRefusal("has passed on a final receipt", lost...)
 		},
 		"if the location has seen more than the survivors": func(s *simulation) {
 			defer s.crash(s.orderers[0], s.orderers[1], s.nodes[0])()
@@ -410,6 +500,30 @@ func TestRecoveryIsRefused(t *testing.T) {
 			heal()
 			s.runFor(3 * time.Second)
 			s.requireRefusal("the surviving copies of shard 0 end at block", replicas[1:]...)
+			defer s.crash(replicas[0])()
+			s.requireRefusal("no answer from "+replicas[0].name, replicas[1:]...)
+		},
+		"if only the named nodes have a final block, and every survivor has restarted without a leader": func(s *simulation) {
+			replicas := s.listReplicas(0)
+			defer s.setLocationFaults(locationFaults{isFull: true}, s.nodes...)()
+			heal := s.isolate(replicas[0])
+			s.requireFinality(replicas[1], []block.ShardID{0})
+			lost := slices.Concat(replicas[1:], s.orderers[:2])
+			defer s.crash(lost...)()
+			s.runFor(time.Second)
+			s.restartMachines(excludeMachines(slices.Concat(s.orderers, s.nodes), lost)...)
+			heal()
+			s.requireRefusal("the surviving copies of shard 0 end at block", lost...)
+
+			// The substitutes would need the location.
+			s.recoveryFlags, s.recoveryLocation = &pollardv1.RecoverClusterRequest{DiscardLostBlocks: true, WaiveLocationCheck: true}, newSharedLocation().location
+			s.requireRefusal("check that the history location is mounted on every node, or repair it", lost...)
+		},
+		"if the location is empty": func(s *simulation) {
+			defer s.crash(s.orderers[0], s.orderers[1], s.nodes[0])()
+			s.restartMachines(s.orderers[2])
+			s.recoveryLocation = newSharedLocation().location
+			s.requireRefusal("--waive-location-check", s.orderers[0], s.orderers[1], s.nodes[0])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

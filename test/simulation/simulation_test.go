@@ -43,6 +43,7 @@ type simulation struct {
 	// operatorTask names the configuration change in progress, if any.
 	operatorTask string
 	stopOperator func()
+	recoveryOptions
 	// copies is indexed by transfer ID.
 	copies map[uint64]*copyProgress
 	// machineCounts includes removed machines, whose names are not used again.

@@ -1251,8 +1251,12 @@ type RecoverClusterRequest struct {
 	Lost []string `protobuf:"bytes,1,rep,name=lost,proto3" json:"lost,omitempty"`
 	// Also continues each shard whose last blocks no copy has. Such a shard loses its internal operations in those blocks.
 	DiscardLostBlocks bool `protobuf:"varint,2,opt,name=discard_lost_blocks,json=discardLostBlocks,proto3" json:"discard_lost_blocks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Also resumes if the history location is slow, empty or unreadable. Final blocks that only it has are then lost.
+	WaiveLocationCheck bool `protobuf:"varint,3,opt,name=waive_location_check,json=waiveLocationCheck,proto3" json:"waive_location_check,omitempty"`
+	// Accepts the loss that a refusal has listed, of blocks above this height that may be final.
+	DiscardAbove  *uint64 `protobuf:"varint,4,opt,name=discard_above,json=discardAbove,proto3,oneof" json:"discard_above,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverClusterRequest) Reset() {
@@ -1297,6 +1301,20 @@ func (x *RecoverClusterRequest) GetDiscardLostBlocks() bool {
 		return x.DiscardLostBlocks
 	}
 	return false
+}
+
+func (x *RecoverClusterRequest) GetWaiveLocationCheck() bool {
+	if x != nil {
+		return x.WaiveLocationCheck
+	}
+	return false
+}
+
+func (x *RecoverClusterRequest) GetDiscardAbove() uint64 {
+	if x != nil && x.DiscardAbove != nil {
+		return *x.DiscardAbove
+	}
+	return 0
 }
 
 type RecoverClusterResponse struct {
@@ -1870,10 +1888,13 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x11SealChainResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x121\n" +
-	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration\"[\n" +
+	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration\"\xc9\x01\n" +
 	"\x15RecoverClusterRequest\x12\x12\n" +
 	"\x04lost\x18\x01 \x03(\tR\x04lost\x12.\n" +
-	"\x13discard_lost_blocks\x18\x02 \x01(\bR\x11discardLostBlocks\"\xd7\x02\n" +
+	"\x13discard_lost_blocks\x18\x02 \x01(\bR\x11discardLostBlocks\x120\n" +
+	"\x14waive_location_check\x18\x03 \x01(\bR\x12waiveLocationCheck\x12(\n" +
+	"\rdiscard_above\x18\x04 \x01(\x04H\x00R\fdiscardAbove\x88\x01\x01B\x10\n" +
+	"\x0e_discard_above\"\xd7\x02\n" +
 	"\x16RecoverClusterResponse\x121\n" +
 	"\x14missing_replacements\x18\x01 \x03(\tR\x13missingReplacements\x12\x1e\n" +
 	"\n" +
@@ -2044,6 +2065,7 @@ func file_pollard_v1_admin_proto_init() {
 	}
 	file_pollard_v1_asset_proto_init()
 	file_pollard_v1_transfer_proto_init()
+	file_pollard_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

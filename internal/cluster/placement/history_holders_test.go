@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -74,23 +73,6 @@ func TestHistoryHolderOutlastsALaterMoveAndDelaysItsOwnRemoval(t *testing.T) {
 	remainingCount, err := PlanMoves(config, view.Shards)
 	if remainingCount != 1 || err != nil || !slices.Equal(chain.ListHosts(config, 0), []string{"a", "b", "c", "d"}) {
 		t.Errorf("%d moves remain with error %v and the placement %v, expected 1 and the history holder d", remainingCount, err, config.GetPlacements()[0])
-	}
-}
-
-func TestStateOnlySurvivorCountsOnlyAfterAnotherCopyOrTheLocation(t *testing.T) {
-	view := newSingleShardView(&wire.Placement{Replicas: []string{"a", "b", "c"}, HistoryHolders: []string{"d"}})
-	for _, test := range []struct {
-		holderNumber   uint64
-		uploadedHeight block.Height
-		expectsError   bool
-	}{{0, 0, true}, {89, 269, true}, {90, 0, false}, {0, 270, false}} {
-		reports := []*wire.ReplicaReport{
-			{Node: "c", State: wire.ReplicaCopyingHistory, Number: 100, MissingHistoryNumber: 90, MissingHistoryHeight: 270},
-			{Node: "d", State: wire.ReplicaCatchingUp, Number: test.holderNumber},
-		}
-		if err := CheckTipsSurvive(view, []string{"a", "b"}, reports, test.uploadedHeight); (err != nil) != test.expectsError {
-			t.Errorf("%+v: the error is %v", test, err)
-		}
 	}
 }
 

@@ -64,6 +64,15 @@ func (s *Service) discardLostBlocks(ctx context.Context, lostNames []string, ret
 	return err
 }
 
+// checkDiscardable precedes a forced recovery, which discardLostBlocks needs and which cannot be undone.
+func (s *Service) checkDiscardable(ctx context.Context, config *wire.Config, shards []block.ShardID) error {
+	objects, err := s.openHistoryLocation(config)
+	if err == nil {
+		err = substitution.CheckLocation(ctx, objects, s.Recovery.ChainID, config.GetHistory().GetSnapshot(), shards)
+	}
+	return convertSubstitutionError(ctx, err)
+}
+
 func (s *Service) prepareSubstitutes(ctx context.Context, lostNames []string) (_ *substitution.Recovery, obstacle string, _ error) {
 	view, err := s.readCurrentView(ctx)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -25,8 +27,8 @@ import (
 )
 
 const (
-	// locationReadTimeout is short, since the location may be lost too, and payments wait.
-	locationReadTimeout = 2 * time.Second
+	// maxLocationReadTime applies if half of the call's remaining time is longer. waivedLocationReadTime is short, since payments wait.
+	maxLocationReadTime, waivedLocationReadTime = 5 * time.Minute, 2 * time.Second
 	// resumeTimeout covers an election and the copy of a snapshot. A read of the chain could wait for over a minute instead.
 	resumeTimeout, resumePollInterval = 10 * time.Second, 20 * time.Millisecond
 )
@@ -66,20 +68,33 @@ func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.Recover
 			return nil, err
 		}
 	}
-	if !discardsBlocks {
-		if err := s.checkTipsSurvive(ctx, survey.ListLost()); err != nil {
+	// A node with an empty disk knows only the tokens of the genesis.
+	if err := auth.CheckCallerInConfig(ctx, survey.GetConfig()); err != nil && !survey.HasLeader() {
+		return nil, err
+	}
+	consent := forcedrecovery.Consent{WaivesLocationCheck: request.GetWaiveLocationCheck(), DiscardsLostBlocks: discardsBlocks, DiscardAbove: request.DiscardAbove}
+	locationState := s.readLocationState(ctx, survey, consent.WaivesLocationCheck)
+	plan, err := survey.Decide(locationState, consent)
+	if err == nil && plan.IsForced && len(plan.ShardsWithoutTip) > 0 {
+		err = s.checkDiscardable(ctx, survey.GetConfig(), plan.ShardsWithoutTip)
+	}
+	if err != nil {
+		return nil, convertRecoveryError(ctx, err)
+	}
+	response.MissingReplacements, response.WaitingFor, response.Warnings = plan.MissingReplacements, plan.WaitingFor, plan.Warnings
+	if len(plan.MissingReplacements) > 0 || plan.WaitingFor != "" {
+		return response, nil
+	}
+
+	retire := func() error { return s.markLost(ctx, survey.OmitReplacedNodes(names), survey.GetConfig()) }
+	if plan.IsForced {
+		retire = func() error { return nil }
+		if err := s.forceRecovery(ctx, survey, locationState, consent); err != nil {
 			return nil, convertRecoveryError(ctx, err)
 		}
 	}
-	retire := func() error { return s.markLost(ctx, survey.OmitReplacedNodes(names), survey.GetConfig()) }
-	if !survey.HasLeader() {
-		retire = func() error { return nil }
-		if err := convertRecoveryError(ctx, s.forceRecovery(ctx, survey, response)); err != nil || len(response.GetMissingReplacements()) > 0 {
-			return response, err
-		}
-	}
 	if discardsBlocks {
-		err = s.discardLostBlocks(ctx, survey.ListLost(), retire, response)
+		err = s.addRetirementNote(s.discardLostBlocks(ctx, survey.ListLost(), retire, response), names)
 	} else {
 		err = retire()
 	}
@@ -123,20 +138,19 @@ func convertRecoveryError(ctx context.Context, err error) error {
 	return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 }
 
-func (s *Service) checkTipsSurvive(ctx context.Context, lostNames []string) error {
+// addRetirementNote completes a refusal that follows the retirement of names, by this call or an earlier one.
+func (s *Service) addRetirementNote(err error, names []string) error {
+	refusal, isCoded := errors.AsType[*connect.Error](err)
 	view := s.chain.View()
-	if view == nil || len(placement.ListShardsWithoutMajority(view.Config, lostNames)) == 0 {
-		return nil
-	}
-	reports, err := s.collectReports(ctx)
-	if err != nil {
+	if !isCoded || refusal.Code() != connect.CodeFailedPrecondition || view == nil {
 		return err
 	}
-	progress, _ := s.readLocationProgress(ctx, view.Config) // The reports have what the nodes last read there.
-	if err := placement.CheckTipsSurvive(view, lostNames, reports, progress.UploadedHeight); err != nil {
-		return fmt.Errorf("%w: if no copy is still catching up, %s, or add --discard-lost-blocks", err, forcedrecovery.RestoreAdvice)
+	retired := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !chain.IsLost(view.Config, name) })
+	if len(retired) == 0 {
+		return err
 	}
-	return nil
+	return connect.Errorf(connect.CodeFailedPrecondition, "%s. The cluster runs generation %d, and has already retired %s: a node's disk can return under a certificate from "+
+		"'pollard issue NAME --replace', and each replacement needs 'pollard cluster replace'", refusal.Message(), view.Generation(), strings.Join(retired, ", "))
 }
 
 // markLost overrides no rule, and so starts no generation. Only the processes in surveyed are known to be silent.
@@ -153,28 +167,9 @@ func (s *Service) markLost(ctx context.Context, names []string, surveyed *wire.C
 	return err
 }
 
-// forceRecovery returns once this node follows the new generation, or has set the response's MissingReplacements.
-func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Survey, response *pollardv1.RecoverClusterResponse) error {
-	if err := survey.CheckSurvivors(); err != nil {
-		return err
-	}
-	response.MissingReplacements = survey.ListMissingReplacements()
-	if len(response.GetMissingReplacements()) > 0 {
-		return nil
-	}
-	progress, err := s.readLocationProgress(ctx, survey.GetConfig())
-	if progress.Successor != 0 {
-		return fmt.Errorf("according to the history location, generation %d has replaced this cluster: use that one", progress.Successor)
-	} else if err != nil {
-		response.Warnings = append(response.Warnings, fmt.Sprintf("The history location may know of later final blocks, but could not be read: %v", err))
-	}
-	// A node with an empty disk knows only the tokens of the genesis.
-	if err := auth.CheckCallerInConfig(ctx, survey.GetConfig()); err != nil {
-		return err
-	}
-	generation, err := survey.Force(ctx, forcedrecovery.LocationState{
-		FinalHeight: progress.FinalHeight, UploadedHeight: progress.UploadedHeight, ChainHash: progress.ChainHash, LastGeneration: progress.LastGeneration,
-	})
+// forceRecovery returns once this node follows the new generation.
+func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Survey, locationState forcedrecovery.LocationState, consent forcedrecovery.Consent) error {
+	generation, err := survey.Force(ctx, locationState, consent)
 	if err != nil {
 		return err
 	}
@@ -188,15 +183,31 @@ func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Surv
 	return fmt.Errorf("%w: the orderers have not committed generation %d", forcedrecovery.ErrInterrupted, generation)
 }
 
-func (s *Service) readLocationProgress(ctx context.Context, config *wire.Config) (location.Progress, error) {
-	if config.GetHistory() == nil {
-		return location.Progress{}, nil
+// readLocationState leaves the call the time to refuse, or to act.
+func (s *Service) readLocationState(ctx context.Context, survey *forcedrecovery.Survey, isWaived bool) forcedrecovery.LocationState {
+	history := survey.GetConfig().GetHistory()
+	if history.GetLocation() == "" {
+		return forcedrecovery.LocationState{}
 	}
-	objects, err := s.Recovery.OpenLocation(config.GetHistory().GetLocation())
+	objects, err := s.Recovery.OpenLocation(history.GetLocation())
 	if err != nil {
-		return location.Progress{}, err
+		return forcedrecovery.LocationState{Err: err}
 	}
-	ctx, cancel := context.WithTimeout(ctx, locationReadTimeout)
+	timeout := maxLocationReadTime
+	if isWaived {
+		timeout = waivedLocationReadTime
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return location.ReadProgress(ctx, objects, s.Recovery.ChainID.String(), (&chain.View{Config: config}).Generation())
+	progress, err := location.ReadProgress(ctx, objects, s.Recovery.ChainID.String(), survey.GetGeneration())
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("no answer within %v, which a longer --timeout extends: %w", timeout.Round(time.Millisecond), err)
+	}
+	return forcedrecovery.LocationState{
+		Err: err, FinalHeight: progress.FinalHeight, UploadedHeight: progress.UploadedHeight, UploadedGeneration: progress.UploadedGeneration,
+		ChainHash: progress.ChainHash, Successor: progress.Successor, LastGeneration: progress.LastGeneration,
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -12,8 +13,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -43,7 +47,8 @@ func (f *recoveryFixture) runRound(round forcedrecovery.Round, done func(forcedr
 	}
 	config := proto.CloneOf(f.model.view.Config)
 	replies := forcedrecovery.Replies{"orderer-1": {
-		State: &wire.RecoveryReply{HasLeader: f.hasLeader, Position: &wire.LogPosition{Term: 1, Index: 1}}, Tail: &wire.LogTail{Config: config},
+		State: &wire.RecoveryReply{HasLeader: f.hasLeader, Position: &wire.LogPosition{Term: 1, Index: 1}},
+		Tail:  &wire.LogTail{Config: config, Tips: make([]*wire.ShardTip, len(config.GetPlacements()))},
 	}}
 	for _, node := range config.GetNodes()[1:] {
 		replies[node.GetName()] = new(wire.ForcedRecoveryReply)
@@ -109,6 +114,39 @@ func TestNodeThatKnowsOnlyTheGenesisOfAnUpgradedClusterRecoversIt(t *testing.T) 
 		f.model.processes = map[string]discovery.Process{"orderer-1": {Hello: &wire.Hello{MinVersion: activeVersion, MaxVersion: version.V5}}}
 		if err := f.recoverCluster(); f.isFenced != (activeVersion == version.V5) {
 			t.Errorf("in cluster version %d the call returns %v, and isFenced is %v", activeVersion, err, f.isFenced)
+		}
+	}
+}
+
+// distantLocation fails each listing whose deadline is less than a minute away.
+type distantLocation struct{ objectstore.Store }
+
+func (l distantLocation) ListChildren(ctx context.Context, directory string) (objectstore.Listing, error) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < time.Minute {
+		return nil, context.DeadlineExceeded
+	}
+	return l.Store.ListChildren(ctx, directory)
+}
+
+func TestRecoveryNeedsTheLocationOrAWaiver(t *testing.T) {
+	for _, test := range []struct {
+		timeout  time.Duration
+		isWaived bool
+		// expectedError is "" if the call fences the survivors.
+		expectedError string
+	}{
+		{time.Minute, false, context.DeadlineExceeded.Error()},
+		{time.Hour, false, location.ErrNoBackup.Error()},
+		{time.Minute, true, ""},
+	} {
+		f := newRecoveryFixture(t, false)
+		f.model.view.Config.History = &wire.HistoryConfig{Location: "history"}
+		f.service.Recovery.OpenLocation = func(name string) (objectstore.Store, error) { return distantLocation{objectstoretest.New(name)}, nil }
+		ctx, cancel := context.WithTimeout(f.ctx, test.timeout)
+		err := getError(f.service.RecoverCluster(ctx, &pollardv1.RecoverClusterRequest{Lost: []string{"node-1"}, WaiveLocationCheck: test.isWaived}))
+		cancel()
+		if f.isFenced != test.isWaived || !test.isWaived && (connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), test.expectedError)) {
+			t.Errorf("%+v: the call returns %v, and isFenced is %v", test, err, f.isFenced)
 		}
 	}
 }

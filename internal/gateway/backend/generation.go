@@ -34,7 +34,7 @@ func (l *Ledger) CheckGeneration(ctx context.Context, generation *uint32, height
 		}
 	}
 	view := l.Chain.View()
-	if generation == nil || view.SharesHeight(block.Generation(*generation), block.Height(height)) {
+	if generation == nil || view.IsHeightConfirmed(block.Generation(*generation), block.Height(height)) {
 		return nil
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition, "height %d of generation %d was lost in a restore: the cluster runs generation %d",

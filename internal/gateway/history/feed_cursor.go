@@ -81,7 +81,7 @@ func (s *Service) resolveCursor(ctx context.Context, text string) (_ block.Heigh
 	} else if connect.CodeOf(mismatch) != connect.CodeOutOfRange {
 		return 0, chainHash, mismatch
 	}
-	if restoredHeight, isKnown := s.ledger.Chain.View().GetSharedHeight(cursor.generation); isKnown && cursor.height > restoredHeight {
+	if restoredHeight, isKnown := s.ledger.Chain.View().GetConfirmedHeight(cursor.generation); isKnown && cursor.height > restoredHeight {
 		mismatch = connect.Errorf(connect.CodeFailedPrecondition, "the cursor's height %d was lost in a restore: the ledger was restored at height %d, "+
 			"so undo the events above that height and resume with fromHeight %d", cursor.height, restoredHeight, restoredHeight+1)
 	}

@@ -35,7 +35,7 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 	if err != nil {
 		return nil, err
 	}
-	if holds.FirstSlot, err = decodeHoldsToken(view.SharesHeight, request); err != nil {
+	if holds.FirstSlot, err = decodeHoldsToken(view.IsHeightConfirmed, request); err != nil {
 		return nil, err
 	}
 	height := view.Height

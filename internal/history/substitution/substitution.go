@@ -20,6 +20,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 // ErrRefused means that a repetition would fail too. Nothing has changed.
@@ -84,13 +85,46 @@ func Open(ctx context.Context, sources Sources, objects objectstore.Store, view 
 	if err := r.checkContinuation(ctx, head); err != nil {
 		return nil, err
 	}
-	if r.writer, err = location.OpenWriter(ctx, head, head); err != nil {
+	if r.writer, err = openWriter(ctx, head); err != nil {
 		return nil, err
-	} else if r.writer.IsBackfilling() {
-		return nil, fmt.Errorf("%w: the location has blocks only up to height %d, which is below the snapshot from which it starts", ErrRefused, head.Height)
 	}
 	r.uploaded, err = r.writer.CopyChainState()
 	return r, err
+}
+
+func openWriter(ctx context.Context, head *location.Head) (*location.Writer, error) {
+	writer, err := location.OpenWriter(ctx, head, head)
+	if err == nil && writer.IsBackfilling() {
+		return nil, fmt.Errorf("%w: the location has blocks only up to height %d, which is below the snapshot from which it starts", ErrRefused, head.Height)
+	}
+	return writer, err
+}
+
+// CheckLocation reads what the substitutes of shards need of the location: their states in snapshot, which may be nil, and all later
+// blocks. It changes nothing, and needs no orderer.
+func CheckLocation(ctx context.Context, objects objectstore.Store, chainID block.Hash, snapshot *wire.HistorySnapshot, shards []block.ShardID) error {
+	head, err := location.Open(ctx, objects)
+	if err != nil {
+		return err
+	}
+	if _, err := openWriter(ctx, head); err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		if states := snapshot.GetShards(); int(shard) < len(states) && states[shard].GetNumber() > 0 {
+			if _, _, err := store.ReadSnapshotState(ctx, head.NewReader(), chainID, states[shard]); err != nil {
+				return err
+			}
+		}
+	}
+	if first := block.Height(snapshot.GetHeight()) + 1; first <= head.Height {
+		for _, err := range head.ReadBlocks(ctx, first, head.Height) {
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Recovery) checkContinuation(ctx context.Context, head *location.Head) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -31,4 +32,26 @@ func TestForcedRecoveryStartsAGenerationAndRetiresForGood(t *testing.T) {
 	c.expectEvents(c.newChange(func(config *wire.Config) {
 		config.Nodes[0].Presence, config.Nodes[0].EnrollmentId = wire.Presence_PRESENCE_PRESENT, "replacement"
 	}), 1)
+}
+
+func TestForcedRecoveryRecordsUnconfirmedHeightsFromVersion6(t *testing.T) {
+	for activeVersion, expectedHeight := range map[uint32]block.Height{version.V5: 6, version.V6: 1} {
+		c := newTestChain(t)
+		c.setActiveVersion(activeVersion)
+		c.expectEvents(newRun(c.buildBlocks(3, 1)...), 3) // It ends at height 6.
+		for _, generation := range []uint32{7, 9} {
+			command := newForcedRecovery(generation)
+			command.GetForcedRecovery().ConfirmedHeight = new(uint64(1))
+			c.expectEvents(command, 1)
+		}
+		if actual, _ := c.state.GetConfirmedHeight(0); actual != expectedHeight || !c.state.SharesHeight(0, 6) || !c.state.IsHeightConfirmed(7, 6) {
+			t.Errorf("version %d records %v, expected generation 0 to be confirmed up to height %d", activeVersion, c.state.Config.GetGenerations(), expectedHeight)
+		}
+		// A restore of height 2 replaces both generations.
+		c.state.Height = 2
+		c.state.StartGeneration(11, c.state.Config)
+		if actual, _ := c.state.GetConfirmedHeight(0); actual != min(expectedHeight, 2) {
+			t.Errorf("in version %d a restore records %v", activeVersion, c.state.Config.GetGenerations())
+		}
+	}
 }

@@ -85,7 +85,7 @@ func (v *View) ListGenerationAccounts() (list []GenerationAccounts) {
 	return list
 }
 
-// SharesHeight reports whether height means the same in this history as it did in generation.
+// SharesHeight reports whether this history has the block of generation at height. A client's height needs IsHeightConfirmed.
 func (v *View) SharesHeight(generation block.Generation, height block.Height) bool {
 	sharedHeight, isKnown := v.GetSharedHeight(generation)
 	return isKnown && height <= sharedHeight
@@ -113,6 +113,7 @@ func (v *View) GetSharedHeight(generation block.Generation) (_ block.Height, isK
 // those of the state, or of the backup from which that was replayed.
 func (s *State) StartGeneration(generation block.Generation, config *wire.Config) {
 	started := &wire.Generation{Number: uint32(generation), ParentHeight: uint64(s.Height)}
+	started.UnconfirmedHeightCount = countUnconfirmedHeights(config.GetGenerations(), uint64(s.Height))
 	s.Config = config
 	for shard := range s.Shards {
 		s.startVacantEpoch(block.ShardID(shard), generation.FirstEpoch())

@@ -92,11 +92,13 @@ type Client struct {
 	metrics metrics
 
 	// Only the loop writes these, and any goroutine may read what they publish.
-	view          atomic.Pointer[chain.View]
-	orderingTimes orderingTimes
-	clock         ledgerClock
-	health        healthState
-	stepDelay     atomic.Int64
+	view atomic.Pointer[chain.View]
+	// durableReceiptHeight is at most the position file's receiptHeight.
+	durableReceiptHeight atomic.Uint64
+	orderingTimes        orderingTimes
+	clock                ledgerClock
+	health               healthState
+	stepDelay            atomic.Int64
 
 	// The remaining fields belong to the loop.
 	phase         phase

@@ -22,7 +22,8 @@ import (
 
 // The position file has two slots that are overwritten in turn, so a torn write leaves the previous
 // record, and no write changes the file's size. A slot is: format version, chain ID, four varints,
-// an exposedState, the incarnation numbers, zero padding, CRC-32. Unset values are encoded as zeros, like the padding.
+// an exposedState, the incarnation numbers, the receipt height, zero padding, CRC-32. Unset values are encoded as zeros,
+// like the padding.
 const (
 	positionFileName      = "witness"
 	positionFormatVersion = 1
@@ -44,6 +45,8 @@ type positionRecord struct {
 	exposed exposedState
 	// incarnationNumbers go wherever fenceTerm goes, so that no replaced incarnation takes part in a term range.
 	incarnationNumbers [chain.MaxOrderers]uint64
+	// receiptHeight is the greatest height of a final receipt that the node has passed on before its view had reached it.
+	receiptHeight block.Height
 }
 
 // encodeIncarnationNumbers returns nil until an orderer has sent the numbers.
@@ -88,6 +91,7 @@ func (r positionRecord) merge(other positionRecord) positionRecord {
 		position:           wire.MaxPosition(r.position, other.position),
 		fenceTerm:          max(r.fenceTerm, other.fenceTerm, other.position.GetTerm()),
 		reservedTerm:       max(r.reservedTerm, other.reservedTerm),
+		receiptHeight:      max(r.receiptHeight, other.receiptHeight),
 	}
 }
 
@@ -104,6 +108,7 @@ func encodePositionSlot(chainID block.Hash, record positionRecord) []byte {
 	for _, number := range record.incarnationNumbers {
 		slot = binary.AppendUvarint(slot, number)
 	}
+	slot = binary.AppendUvarint(slot, uint64(record.receiptHeight))
 	slot = slot[:positionSlotBytes-crc32.Size]
 	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
 }
@@ -130,6 +135,7 @@ func decodePositionSlot(chainID block.Hash, slot *[positionSlotBytes]byte) (posi
 	for index := range record.incarnationNumbers {
 		record.incarnationNumbers[index] = reader.ReadUvarint()
 	}
+	record.receiptHeight = block.Height(reader.ReadUvarint())
 	return record, reader.Err()
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -55,10 +56,33 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 	c.answerRecoveryRequest(request, func(reply *wire.RecoveryReply) { c.network.Send(sender.name, reply) })
 }
 
-// ReportPosition raises the fence to fenceTerm, and calls done with what a recovering orderer would learn. A slow disk may drop the call.
-func (c *Client) ReportPosition(fenceTerm uint64, done func(*wire.RecoveryReply)) {
+// ReportPosition raises the fence to fenceTerm, and calls done with what a recovering orderer would learn, and with the greatest height
+// of RecordReceiptHeight. A slow disk may drop the call.
+func (c *Client) ReportPosition(fenceTerm uint64, done func(_ *wire.RecoveryReply, receiptHeight block.Height)) {
 	c.loop.Post(func() {
-		c.answerRecoveryRequest(&wire.RecoveryRequest{FenceTerm: fenceTerm, ConfigVersion: math.MaxUint64}, done)
+		c.answerRecoveryRequest(&wire.RecoveryRequest{FenceTerm: fenceTerm, ConfigVersion: math.MaxUint64}, func(reply *wire.RecoveryReply) {
+			done(reply, c.positions.record.receiptHeight)
+		})
+	})
+}
+
+// IsHeightRecorded reports whether a forced recovery would learn from this node, even after a restart, that height is final.
+func (c *Client) IsHeightRecorded(height block.Height) bool {
+	view := c.View()
+	return view != nil && height <= view.Height || uint64(height) <= c.durableReceiptHeight.Load()
+}
+
+// RecordReceiptHeight calls done once IsHeightRecorded holds for height, which a replica has reported as final. A slow disk may drop the call.
+func (c *Client) RecordReceiptHeight(height block.Height, done func()) {
+	c.loop.Post(func() {
+		if c.positions.isBacklogFull() {
+			return
+		}
+		c.positions.raiseRecord(positionRecord{receiptHeight: height})
+		c.positions.runWhenDurable(func() {
+			c.durableReceiptHeight.Store(max(uint64(height), c.durableReceiptHeight.Load()))
+			done()
+		})
 	})
 }
 

@@ -2,34 +2,20 @@ package forcedrecovery
 
 import (
 	"context"
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// LocationState is what the history location knows. It is the zero value if there is none, or if it cannot be read.
-type LocationState struct {
-	// FinalHeight is a height that the surveyed generation has reached.
-	FinalHeight block.Height
-	// ChainHash is the hexadecimal one at UploadedHeight, or "".
-	UploadedHeight block.Height
-	ChainHash      string
-	// LastGeneration is the greatest one in use.
-	LastGeneration block.Generation
-}
-
 // Force retires the lost processes on every survivor, and makes the orderers continue the longest log in the generation that
-// it returns. It requires that CheckSurvivors has passed, and that no replacement is missing.
-func (s *Survey) Force(ctx context.Context, location LocationState) (block.Generation, error) {
-	if err := s.checkLocation(location); err != nil {
-		return 0, err
-	}
+// it returns. It requires that Decide has returned a plan with IsForced for the same arguments.
+func (s *Survey) Force(ctx context.Context, location LocationState, consent Consent) (block.Generation, error) {
 	retirements, err := s.buildRetirements(location.LastGeneration)
 	if err != nil {
 		return 0, err
@@ -38,44 +24,34 @@ func (s *Survey) Force(ctx context.Context, location LocationState) (block.Gener
 	if err != nil {
 		return 0, err
 	}
-	holder := s.findLongestLog()
-	kept := s.chooseKeptPosition(holder, location.FinalHeight)
+	// Until its fence, a survivor may have heard from a named process that still runs.
+	var kept *wire.LogCut
+	if err = s.checkSurvivors(); err == nil {
+		kept, err = s.chooseKeptLog(location, consent)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("the survivors have learned more during this call, and have already retired %s: %w", strings.Join(s.lostNames, ", "), err)
+	}
+	holder, command := s.findLongestLog(), &wire.ForcedRecovery{LostNames: s.OmitReplacedNodes(s.lostNames), Generation: retirements.GetGeneration()}
+	if s.mayLostHaveContinued() && chain.GetActiveVersion(s.config) >= version.V6 {
+		command.ConfirmedHeight = new(s.findConfirmedHeight(location))
+	}
 	if _, err := s.runStep(ctx, []string{holder}, &wire.ForcedRecoveryRequest{
 		Step: wire.ForcedRecoveryRequest_STEP_APPEND, Retirements: retirements, Incarnations: incarnations,
-		LastPosition: s.replies[holder].GetState().GetPosition(), KeptPosition: kept,
-		Command: &wire.ForcedRecovery{LostNames: s.OmitReplacedNodes(s.lostNames), Generation: retirements.GetGeneration()},
+		LastPosition: s.replies[holder].GetState().GetPosition(), KeptPosition: kept.GetPosition(), Command: command,
 	}); err != nil {
 		return 0, err
 	}
 	_, err = s.runStep(ctx, filterNames(s.listOrderers(), s.hasReplied), &wire.ForcedRecoveryRequest{
-		Step: wire.ForcedRecoveryRequest_STEP_ADOPT, Incarnations: incarnations, LastPosition: &wire.LogPosition{Term: retirements.GetTerm(), Index: kept.GetIndex() + 1},
+		Step: wire.ForcedRecoveryRequest_STEP_ADOPT, Incarnations: incarnations, LastPosition: &wire.LogPosition{Term: retirements.GetTerm(), Index: kept.GetPosition().GetIndex() + 1},
 	})
 	return block.Generation(retirements.GetGeneration()), err
 }
 
-// checkLocation also compares the uncommitted end of the longest log, which a lost majority may have replaced.
-func (s *Survey) checkLocation(location LocationState) error {
-	tail := s.replies[s.findLongestLog()].GetTail()
-	height, hashes := block.Height(tail.GetHeight()), tail.GetChainHashes()
-	if height < location.FinalHeight {
-		return fmt.Errorf("the history location knows of final blocks up to height %d, but the longest surviving log ends at height %d: %s", location.FinalHeight, height, RestoreAdvice)
-	}
-	index := len(hashes) - 1 - int(height-location.UploadedHeight)
-	if location.ChainHash != "" && index >= 0 && index < len(hashes) && hex.EncodeToString(hashes[index]) != location.ChainHash {
-		return fmt.Errorf("the history location has the final chain hash %s at height %d, but the longest surviving log has %x: %s",
-			location.ChainHash, location.UploadedHeight, hashes[index], RestoreAdvice)
-	}
-	return nil
-}
-
 // buildRetirements chooses a term and a generation above all that an earlier attempt may have used.
 func (s *Survey) buildRetirements(usedGeneration block.Generation) (*wire.Retirements, error) {
-	view := &chain.View{Config: s.config}
-	if chain.IsSealed(s.config) || view.Generation() == block.ReadOnlyGeneration {
-		return nil, errors.New("the chain is sealed or a read-only copy, so it orders no blocks in any case: restore the ledger instead")
-	}
 	var usedTerm uint64
-	usedGeneration = max(usedGeneration, view.Generation())
+	usedGeneration = max(usedGeneration, s.GetGeneration())
 	for _, reply := range s.replies {
 		usedTerm = max(usedTerm, reply.GetState().GetTerm(), reply.GetState().GetReservedTerm(), reply.GetRetirements().GetTerm())
 		usedGeneration = max(usedGeneration, block.Generation(reply.GetRetirements().GetGeneration()))
@@ -114,30 +90,7 @@ func (s *Survey) fenceSurvivors(ctx context.Context, retirements *wire.Retiremen
 	if config := second[s.findLongestLog()].GetTail().GetConfig(); config.GetVersion() != s.config.GetVersion() {
 		return nil, fmt.Errorf("%w: the configuration has changed from version %d to %d", ErrInterrupted, s.config.GetVersion(), config.GetVersion())
 	}
-	return incarnations, s.CheckSurvivors()
-}
-
-// chooseKeptPosition keeps the whole log of holder, since a lost node may have exposed all of it. But if the lost processes
-// could have gone on by themselves, they may have replaced the entries that no survivor knows to be committed, and issued
-// those entries' account IDs and epochs again. The log then ends before the first such entry that issues one.
-func (s *Survey) chooseKeptPosition(holder string, finalHeight block.Height) *wire.LogPosition {
-	orderers, last := s.listOrderers(), s.replies[holder].GetState().GetPosition()
-	unaccounted := filterNames(orderers, func(name string) bool { return s.isLost(name) || s.replies[name].GetTail() == nil })
-	isNode := func(name string) bool { return !slices.Contains(orderers, name) }
-	if len(unaccounted) < chain.ComputeMajority(len(orderers)) || !slices.ContainsFunc(s.lostNames, isNode) {
-		return last
-	}
-	var committedIndex uint64
-	for _, reply := range s.replies {
-		committedIndex = max(committedIndex, reply.GetExposedPosition().GetIndex(), reply.GetTail().GetCommitIndex())
-		finalHeight = max(finalHeight, block.Height(reply.GetReceiptHeight()))
-	}
-	for _, cut := range s.replies[holder].GetTail().GetCuts() {
-		if cut.GetPosition().GetIndex() >= committedIndex && block.Height(cut.GetHeight()) >= finalHeight {
-			return cut.GetPosition()
-		}
-	}
-	return last
+	return incarnations, nil
 }
 
 // runStep returns an error unless all recipients reply.

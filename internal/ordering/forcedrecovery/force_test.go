@@ -47,8 +47,60 @@ func TestCutKeepsEveryEntryThatASurvivorOrTheLocationKnowsToBeFinal(t *testing.T
 	} {
 		s := newTestSurvey()
 		test.change(s)
-		if actual := s.chooseKeptPosition("orderer-4", test.locationHeight).GetIndex(); actual != test.expectedIndex {
-			t.Errorf("%s: the log is kept up to entry %d, expected %d", name, actual, test.expectedIndex)
+		kept, err := s.chooseKeptLog(LocationState{FinalHeight: test.locationHeight}, Consent{DiscardAbove: new(uint64(0))})
+		if actual := kept.GetPosition().GetIndex(); actual != test.expectedIndex {
+			t.Errorf("%s: the log is kept up to entry %d with error %v, expected %d", name, actual, err, test.expectedIndex)
+		}
+	}
+}
+
+func TestPossiblyFinalEntriesAreDiscardedOnlyWithConsent(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*Survey, *wire.LogTail)
+		location LocationState
+		// expectedLoss is "" if no consent is needed.
+		expectedLoss   string
+		expectedHeight uint64
+	}{
+		"the cut omits blocks": {change: func(_ *Survey, tail *wire.LogTail) {
+			tail.Tips, tail.Cuts[0].Tips = []*wire.ShardTip{{Number: 90}}, []*wire.ShardTip{{Number: 20}}
+		}, expectedLoss: "heights 21 to 90, blocks 21 to 90 of shard 0", expectedHeight: 20},
+		"the cut omits only an epoch": {change: func(_ *Survey, tail *wire.LogTail) {
+			tail.Cuts = []*wire.LogCut{{Position: tail.Cuts[2].Position, Height: 90}}
+		}},
+		"the cut omits a change of the configuration": {change: func(_ *Survey, tail *wire.LogTail) {
+			tail.Cuts = []*wire.LogCut{{Position: tail.Cuts[2].Position, Height: 90, PrecedesConfigChange: true}}
+		}, expectedLoss: "changes of the configuration", expectedHeight: 90},
+		"a receipt names an uncommitted height": {
+			change:       func(s *Survey, _ *wire.LogTail) { s.replies["node-2"].ReceiptHeight = 70 },
+			expectedLoss: "node-2 knows that height 70 is final", expectedHeight: 10,
+		},
+		"a receipt names a height that a node has exposed": {change: func(s *Survey, _ *wire.LogTail) {
+			s.replies["node-2"] = &wire.ForcedRecoveryReply{ReceiptHeight: 70, State: &wire.RecoveryReply{Exposed: &wire.ExposedState{Height: 70}}}
+		}},
+		"a backlog note names an uncommitted height": {
+			location: LocationState{FinalHeight: 70}, expectedLoss: "the history location knows that height 70 is final", expectedHeight: 10,
+		},
+		"the location has the chain hash of that height": {location: LocationState{FinalHeight: 70, UploadedHeight: 70, ChainHash: "46"}},
+		"no node is lost": {change: func(s *Survey, _ *wire.LogTail) { s.lostNames = s.lostNames[:3] }, location: LocationState{FinalHeight: 70}},
+	} {
+		s := newTestSurvey()
+		tail := s.replies["orderer-4"].GetTail()
+		for height := byte(11); height <= 90; height++ {
+			tail.ChainHashes = append(tail.ChainHashes, []byte{height})
+		}
+		if test.change != nil {
+			test.change(s, tail)
+		}
+		for _, consent := range []Consent{{}, {DiscardAbove: new(test.expectedHeight + 1)}, {WaivesLocationCheck: true, DiscardsLostBlocks: true}} {
+			_, err := s.chooseKeptLog(test.location, consent)
+			isListed := strings.Contains(fmt.Sprint(err), test.expectedLoss) && strings.HasSuffix(fmt.Sprint(err), fmt.Sprint("--discard-above ", test.expectedHeight))
+			if test.expectedLoss == "" && err != nil || test.expectedLoss != "" && !isListed {
+				t.Errorf("%s: with %+v the error is %v, expected the loss %q above height %d", name, consent, err, test.expectedLoss, test.expectedHeight)
+			}
+		}
+		if _, err := s.chooseKeptLog(test.location, Consent{DiscardAbove: &test.expectedHeight}); err != nil {
+			t.Errorf("%s: with consent the error is %v", name, err)
 		}
 	}
 }
@@ -56,8 +108,8 @@ func TestCutKeepsEveryEntryThatASurvivorOrTheLocationKnowsToBeFinal(t *testing.T
 func TestRefusalNamesTheNodeThatHasSeenMoreThanTheLogs(t *testing.T) {
 	s, exposed := newTestSurvey(), &wire.ForcedRecoveryReply{ExposedPosition: &wire.LogPosition{Term: 1, Index: 10}}
 	s.replies["orderer-1"], s.replies["node-2"] = exposed, exposed
-	if err := s.CheckSurvivors(); !strings.HasPrefix(fmt.Sprint(err), "node-2 knows that entry 10") {
-		t.Errorf("CheckSurvivors returns %v, expected it to name node-2", err)
+	if err := s.checkSurvivors(); !strings.HasPrefix(fmt.Sprint(err), "node-2 knows that entry 10") {
+		t.Errorf("checkSurvivors returns %v, expected it to name node-2", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -33,6 +34,8 @@ type Survey struct {
 	config    *wire.Config
 	lostNames []string
 	replies   Replies
+	// inventories has the replies of the surviving nodes to a later round, so each has every block that it had at the time of replies.
+	inventories Replies
 }
 
 // TakeSurvey changes nothing. It returns an error if one of names answers. known is any configuration, and attempt is random.
@@ -57,7 +60,14 @@ func TakeSurvey(ctx context.Context, runRound RoundRunner, known *wire.Config, n
 		}
 	}
 	s.setLostNames(names)
-	return s, s.checkSilence()
+	if err := s.checkSilence(); err != nil {
+		return nil, err
+	}
+	nodes := filterNames(s.listSurvivors(), func(name string) bool { return s.hasReplied(name) && chain.FindNode(s.config, name) != nil })
+	request := &wire.ForcedRecoveryRequest{Step: wire.ForcedRecoveryRequest_STEP_SURVEY, Attempt: attempt, WithInventory: true}
+	var err error
+	s.inventories, err = runRound(ctx, Round{Request: request, recipients: nodes, awaited: nodes})
+	return s, err
 }
 
 func (s *Survey) setLostNames(names []string) {
@@ -134,6 +144,11 @@ func (s *Survey) findLongestLog() (holder string) {
 // GetConfig returns the configuration after the longest log. It must not be modified.
 func (s *Survey) GetConfig() *wire.Config { return s.config }
 
+// GetGeneration returns that of GetConfig.
+func (s *Survey) GetGeneration() block.Generation {
+	return (&chain.View{Config: s.config}).Generation()
+}
+
 // HasLeader reports whether the orderers have a leader. The chain then needs no forced recovery.
 func (s *Survey) HasLeader() bool {
 	return slices.ContainsFunc(s.listOrderers(), func(name string) bool { return s.replies[name].GetState().GetHasLeader() })
@@ -149,9 +164,9 @@ func (s *Survey) ListReplacements() (registrations [][]byte) {
 	return registrations
 }
 
-// ListMissingReplacements returns the lost orderers without whose replacements Force must not run. If a majority is lost, that is
+// listMissingReplacements returns the lost orderers without whose replacements Force must not run. If a majority is lost, that is
 // all of them: one that started later could join the lost ones, and carry a later term of theirs to the survivors.
-func (s *Survey) ListMissingReplacements() []string {
+func (s *Survey) listMissingReplacements() []string {
 	orderers := s.listOrderers()
 	lost := filterNames(orderers, s.isLost)
 	if len(orderers)-len(lost) >= chain.ComputeMajority(len(orderers)) {
@@ -160,10 +175,18 @@ func (s *Survey) ListMissingReplacements() []string {
 	return filterNames(lost, func(name string) bool { return !s.hasReplied(name) })
 }
 
-// CheckSurvivors returns an error unless every process that is not lost has replied, and the longest log has all that they have seen.
-func (s *Survey) CheckSurvivors() error {
+// checkAllReplied returns an error unless every process that is not lost has replied.
+func (s *Survey) checkAllReplied() error {
 	if silent := filterNames(s.listSurvivors(), func(name string) bool { return !s.hasReplied(name) }); len(silent) > 0 {
 		return fmt.Errorf("no answer from %s, which may have seen final blocks: start each of them, or name it as lost too", strings.Join(silent, ", "))
+	}
+	return nil
+}
+
+// checkSurvivors returns an error unless every process that is not lost has replied, and the longest log has all that they have seen.
+func (s *Survey) checkSurvivors() error {
+	if err := s.checkAllReplied(); err != nil {
+		return err
 	}
 	for _, name := range s.listSurvivors() {
 		if s.replies[name].GetEnrollmentId() != s.getEnrollment(name).GetId() {

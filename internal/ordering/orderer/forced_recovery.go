@@ -13,6 +13,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// maxDescribedEntries covers the blocks whose bodies a replica has saved, and whose commits it has not.
+const maxDescribedEntries = 1024
+
 // tailCache keeps the last result of replayTail, since a forced recovery repeats its requests.
 type tailCache struct {
 	// tail describes the log that ends at position.
@@ -79,7 +82,10 @@ func (m *member) describeForRecovery(done func(*wire.ForcedRecoveryReply)) {
 	switch {
 	case applied == nil:
 	case reply.GetState().GetHasLeader() || applied.GetIndex() == last.GetIndex():
-		reply.Tail = &wire.LogTail{Height: uint64(m.applier.state.Height), Config: m.applier.state.Config, CommitIndex: applied.GetIndex()}
+		reply.Tail = &wire.LogTail{
+			Height: uint64(m.applier.state.Height), Config: m.applier.state.Config, CommitIndex: applied.GetIndex(),
+			Tips: listShardTips(&m.applier.state.View), Blocks: listNewestBlocks(m.applier.history.entries),
+		}
 	case proto.Equal(cache.position, last):
 		reply.Tail = proto.CloneOf(cache.tail)
 		reply.Tail.CommitIndex = max(applied.GetIndex(), m.raft.BasicStatus().GetCommit())
@@ -88,11 +94,8 @@ func (m *member) describeForRecovery(done func(*wire.ForcedRecoveryReply)) {
 	default:
 		cache.isReplaying = true
 		encode, entries, verifier := m.applier.captureCheckpoint(nil), m.raft.log.listEntriesAfter(applied.GetIndex()), m.applier.verifier
-		var tail *wire.LogTail
-		m.runOffLoop(func() (err error) {
-			tail, err = replayTail(encode(), entries, verifier)
-			return err
-		}, func() {
+		tail := &wire.LogTail{Blocks: listNewestBlocks(m.applier.history.entries)}
+		m.runOffLoop(func() error { return replayTail(tail, encode(), entries, verifier) }, func() {
 			*cache = tailCache{tail: tail, position: last}
 			m.describeForRecovery(done)
 		})
@@ -101,33 +104,65 @@ func (m *member) describeForRecovery(done func(*wire.ForcedRecoveryReply)) {
 	m.raft.RunWhenDurable(func() { done(reply) })
 }
 
-// replayTail applies entries, which follow checkpoint, to a copy of the state.
-func replayTail(checkpoint *wire.ChainSnapshot, entries []*raftpb.Entry, verifier proof.Verifier) (*wire.LogTail, error) {
+// replayTail applies entries, which follow checkpoint, to a copy of the state, and adds their effects to tail.
+func replayTail(tail *wire.LogTail, checkpoint *wire.ChainSnapshot, entries []*raftpb.Entry, verifier proof.Verifier) error {
 	state, err := decodeCheckpoint(checkpoint)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	tail, position := new(wire.LogTail), checkpoint.GetPosition()
+	position := checkpoint.GetPosition()
 	for _, entry := range entries {
-		cut, issuedCount := &wire.LogCut{Position: position, Height: uint64(state.Height)}, countIssuedNumbers(&state.View)
+		cut := &wire.LogCut{Position: position, Height: uint64(state.Height), Tips: listShardTips(&state.View)}
+		issuedCount, configVersion := countIssuedNumbers(&state.View), state.Config.GetVersion()
 		position = &wire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		var proposal wire.Proposal
 		if prepared, err := prepareProposal(entry.GetData(), &proposal, verifier); errors.Is(err, errNewerVersion) {
-			return nil, err
+			return err
 		} else if err == nil {
 			events, _ := state.Apply(prepared, block.Timestamp(proposal.GetTimestamp())) // A log keeps refused commands, which change nothing.
 			for _, event := range events {
 				if event.Block != nil {
 					tail.ChainHashes = append(tail.ChainHashes, event.Block.Entry.ChainHash[:])
+					tail.Blocks = append(tail.Blocks, newLoggedBlock(&event.Block.Entry))
 				}
 			}
 		}
 		if countIssuedNumbers(&state.View) != issuedCount {
 			tail.Cuts = append(tail.Cuts, cut)
 		}
+		if state.Config.GetVersion() != configVersion && proposal.GetCommand().GetForcedRecovery() == nil {
+			for _, earlier := range tail.GetCuts() {
+				earlier.PrecedesConfigChange = true
+			}
+		}
 	}
-	tail.Height, tail.Config = uint64(state.Height), state.Config
-	return tail, nil
+	tail.Height, tail.Config, tail.Tips = uint64(state.Height), state.Config, listShardTips(&state.View)
+	return nil
+}
+
+func listShardTips(view *chain.View) (tips []*wire.ShardTip) {
+	for shard := range view.Shards {
+		status := &view.Shards[shard]
+		tips = append(tips, &wire.ShardTip{Number: uint64(status.Number), Height: uint64(status.Height), Epoch: uint64(status.Epoch)})
+	}
+	return tips
+}
+
+// listNewestBlocks returns the blocks of the last maxDescribedEntries of entries.
+func listNewestBlocks(entries []appliedEntry) (blocks []*wire.LoggedBlock) {
+	for _, entry := range entries[max(0, len(entries)-maxDescribedEntries):] {
+		for _, event := range entry.events {
+			if event.Block != nil {
+				blocks = append(blocks, newLoggedBlock(&event.Block.Entry))
+			}
+		}
+	}
+	return blocks
+}
+
+func newLoggedBlock(entry *block.Entry) *wire.LoggedBlock {
+	header := &entry.Header
+	return &wire.LoggedBlock{Height: uint64(entry.Height), Shard: uint32(header.Shard), Number: uint64(header.Number), Epoch: uint64(header.Epoch)}
 }
 
 // countIssuedNumbers grows with each new account of any asset, and with each new epoch.

@@ -1626,10 +1626,12 @@ func (*Command_ForcedRecovery) isCommand_Command() {}
 type ForcedRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The orderers and nodes that become PRESENCE_LOST.
-	LostNames     []string `protobuf:"bytes,1,rep,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
-	Generation    uint32   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostNames  []string `protobuf:"bytes,1,rep,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	Generation uint32   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The lost processes may have ordered other blocks above this height. It is unset before cluster version 6.
+	ConfirmedHeight *uint64 `protobuf:"varint,3,opt,name=confirmed_height,json=confirmedHeight,proto3,oneof" json:"confirmed_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForcedRecovery) Reset() {
@@ -1672,6 +1674,13 @@ func (x *ForcedRecovery) GetLostNames() []string {
 func (x *ForcedRecovery) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *ForcedRecovery) GetConfirmedHeight() uint64 {
+	if x != nil && x.ConfirmedHeight != nil {
+		return *x.ConfirmedHeight
 	}
 	return 0
 }
@@ -2075,13 +2084,15 @@ const file_chain_proto_rawDesc = "" +
 	"epochClaim\x12A\n" +
 	"\rconfig_change\x18\x03 \x01(\v2\x1a.pollard.wire.ConfigChangeH\x00R\fconfigChange\x12G\n" +
 	"\x0fforced_recovery\x18\x04 \x01(\v2\x1c.pollard.wire.ForcedRecoveryH\x00R\x0eforcedRecoveryB\t\n" +
-	"\acommand\"O\n" +
+	"\acommand\"\x94\x01\n" +
 	"\x0eForcedRecovery\x12\x1d\n" +
 	"\n" +
 	"lost_names\x18\x01 \x03(\tR\tlostNames\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
-	"generation\"\xb6\x01\n" +
+	"generation\x12.\n" +
+	"\x10confirmed_height\x18\x03 \x01(\x04H\x00R\x0fconfirmedHeight\x88\x01\x01B\x13\n" +
+	"\x11_confirmed_height\"\xb6\x01\n" +
 	"\n" +
 	"EpochClaim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
@@ -2195,6 +2206,7 @@ func file_chain_proto_init() {
 		(*Command_ConfigChange)(nil),
 		(*Command_ForcedRecovery)(nil),
 	}
+	file_chain_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

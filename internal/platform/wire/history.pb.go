@@ -34,6 +34,9 @@ type Generation struct {
 	Siblings []*Generation `protobuf:"bytes,4,rep,name=siblings,proto3" json:"siblings,omitempty"`
 	// A forced recovery has started it on the running chain.
 	IsRecovery bool `protobuf:"varint,140,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// The number of heights, up to parent_height, at which the previous generation may have shown other blocks than this history
+	// has. It is 0 before cluster version 6.
+	UnconfirmedHeightCount uint64 `protobuf:"varint,141,opt,name=unconfirmed_height_count,json=unconfirmedHeightCount,proto3" json:"unconfirmed_height_count,omitempty"`
 	// The same as account_counts for asset 1, asset 2, and so on. It ends with the last asset that had an account.
 	Assets        []*AssetAccountCounts `protobuf:"bytes,5,rep,name=assets,proto3" json:"assets,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -103,6 +106,13 @@ func (x *Generation) GetIsRecovery() bool {
 		return x.IsRecovery
 	}
 	return false
+}
+
+func (x *Generation) GetUnconfirmedHeightCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedHeightCount
+	}
+	return 0
 }
 
 func (x *Generation) GetAssets() []*AssetAccountCounts {
@@ -863,7 +873,7 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\fpollard.wire\"\x82\x02\n" +
+	"\rhistory.proto\x12\fpollard.wire\"\xbd\x02\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12#\n" +
@@ -871,7 +881,8 @@ const file_history_proto_rawDesc = "" +
 	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\x124\n" +
 	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\x12 \n" +
 	"\vis_recovery\x18\x8c\x01 \x01(\bR\n" +
-	"isRecovery\x128\n" +
+	"isRecovery\x129\n" +
+	"\x18unconfirmed_height_count\x18\x8d\x01 \x01(\x04R\x16unconfirmedHeightCount\x128\n" +
 	"\x06assets\x18\x05 \x03(\v2 .pollard.wire.AssetAccountCountsR\x06assets\";\n" +
 	"\x12AssetAccountCounts\x12%\n" +
 	"\x0eaccount_counts\x18\x01 \x03(\x04R\raccountCounts\"U\n" +

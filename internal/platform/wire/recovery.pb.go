@@ -182,10 +182,12 @@ type ForcedRecoveryRequest struct {
 	ProbedNames []string     `protobuf:"bytes,4,rep,name=probed_names,json=probedNames,proto3" json:"probed_names,omitempty"`
 	Retirements *Retirements `protobuf:"bytes,5,opt,name=retirements,proto3" json:"retirements,omitempty"`
 	// By name, the start of each orderer that was fenced. A later one ignores STEP_APPEND and STEP_ADOPT.
-	Incarnations  map[string]uint64 `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	LastPosition  *LogPosition      `protobuf:"bytes,7,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	KeptPosition  *LogPosition      `protobuf:"bytes,8,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
-	Command       *ForcedRecovery   `protobuf:"bytes,9,opt,name=command,proto3" json:"command,omitempty"`
+	Incarnations map[string]uint64 `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	LastPosition *LogPosition      `protobuf:"bytes,7,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	KeptPosition *LogPosition      `protobuf:"bytes,8,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
+	Command      *ForcedRecovery   `protobuf:"bytes,9,opt,name=command,proto3" json:"command,omitempty"`
+	// With STEP_SURVEY, a node also sends its inventory.
+	WithInventory bool `protobuf:"varint,10,opt,name=with_inventory,json=withInventory,proto3" json:"with_inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *ForcedRecoveryRequest) GetCommand() *ForcedRecovery {
 	return nil
 }
 
+func (x *ForcedRecoveryRequest) GetWithInventory() bool {
+	if x != nil {
+		return x.WithInventory
+	}
+	return false
+}
+
 // ForcedRecoveryReply answers a ForcedRecoveryRequest, once what that has changed is durable.
 type ForcedRecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -301,9 +310,11 @@ type ForcedRecoveryReply struct {
 	ExposedPosition *LogPosition `protobuf:"bytes,9,opt,name=exposed_position,json=exposedPosition,proto3" json:"exposed_position,omitempty"`
 	// Set by an orderer that is not empty.
 	Tail *LogTail `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
-	// Set by a node: the greatest height in the receipts that it has had from any replica since it started. It passes those on to
-	// its callers without waiting for its own view, so this can be above exposed_position.
+	// Set by a node: the greatest height in the receipts that it has had from any replica. It passes those on to its callers
+	// without waiting for its own view, so this can be above exposed_position.
 	ReceiptHeight uint64 `protobuf:"varint,11,opt,name=receipt_height,json=receiptHeight,proto3" json:"receipt_height,omitempty"`
+	// Set on request. Release 5 never sets it.
+	Inventory     *NodeInventory `protobuf:"bytes,12,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +426,154 @@ func (x *ForcedRecoveryReply) GetReceiptHeight() uint64 {
 	return 0
 }
 
+func (x *ForcedRecoveryReply) GetInventory() *NodeInventory {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
+}
+
+// NodeInventory has an element for each shard of which a node has a store.
+type NodeInventory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []*StoreInventory      `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeInventory) Reset() {
+	*x = NodeInventory{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeInventory) ProtoMessage() {}
+
+func (x *NodeInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeInventory.ProtoReflect.Descriptor instead.
+func (*NodeInventory) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeInventory) GetStores() []*StoreInventory {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+// StoreInventory says which blocks one store has.
+type StoreInventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// If one of these two is set, the blocks are unknown.
+	IsOpening bool   `protobuf:"varint,2,opt,name=is_opening,json=isOpening,proto3" json:"is_opening,omitempty"`
+	Error     string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The newest committed block, and the uncommitted bodies after it.
+	Number      uint64     `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	SavedBodies []*BlockID `protobuf:"bytes,5,rep,name=saved_bodies,json=savedBodies,proto3" json:"saved_bodies,omitempty"`
+	// As in ReplicaReport.
+	MissingHistoryNumber uint64 `protobuf:"varint,6,opt,name=missing_history_number,json=missingHistoryNumber,proto3" json:"missing_history_number,omitempty"`
+	MissingHistoryHeight uint64 `protobuf:"varint,7,opt,name=missing_history_height,json=missingHistoryHeight,proto3" json:"missing_history_height,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *StoreInventory) Reset() {
+	*x = StoreInventory{}
+	mi := &file_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreInventory) ProtoMessage() {}
+
+func (x *StoreInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreInventory.ProtoReflect.Descriptor instead.
+func (*StoreInventory) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoreInventory) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *StoreInventory) GetIsOpening() bool {
+	if x != nil {
+		return x.IsOpening
+	}
+	return false
+}
+
+func (x *StoreInventory) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *StoreInventory) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StoreInventory) GetSavedBodies() []*BlockID {
+	if x != nil {
+		return x.SavedBodies
+	}
+	return nil
+}
+
+func (x *StoreInventory) GetMissingHistoryNumber() uint64 {
+	if x != nil {
+		return x.MissingHistoryNumber
+	}
+	return 0
+}
+
+func (x *StoreInventory) GetMissingHistoryHeight() uint64 {
+	if x != nil {
+		return x.MissingHistoryHeight
+	}
+	return 0
+}
+
 // ProbeAnswer has the fields of a ForcedRecoveryReply that identify its sender.
 type ProbeAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +585,7 @@ type ProbeAnswer struct {
 
 func (x *ProbeAnswer) Reset() {
 	*x = ProbeAnswer{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +597,7 @@ func (x *ProbeAnswer) String() string {
 func (*ProbeAnswer) ProtoMessage() {}
 
 func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +610,7 @@ func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeAnswer.ProtoReflect.Descriptor instead.
 func (*ProbeAnswer) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProbeAnswer) GetEnrollment() *Enrollment {
@@ -478,14 +637,18 @@ type LogTail struct {
 	// The point before each entry that the orderer has not applied, and that creates an account or starts an epoch, in order.
 	Cuts []*LogCut `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// The chain hash of each block that the orderer has not applied. The last one is that of height.
-	ChainHashes   [][]byte `protobuf:"bytes,5,rep,name=chain_hashes,json=chainHashes,proto3" json:"chain_hashes,omitempty"`
+	ChainHashes [][]byte `protobuf:"bytes,5,rep,name=chain_hashes,json=chainHashes,proto3" json:"chain_hashes,omitempty"`
+	// By shard. Release 5 sets neither this nor blocks.
+	Tips []*ShardTip `protobuf:"bytes,6,rep,name=tips,proto3" json:"tips,omitempty"`
+	// The newest applied blocks, and all later ones, by height.
+	Blocks        []*LoggedBlock `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogTail) Reset() {
 	*x = LogTail{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +660,7 @@ func (x *LogTail) String() string {
 func (*LogTail) ProtoMessage() {}
 
 func (x *LogTail) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +673,7 @@ func (x *LogTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTail.ProtoReflect.Descriptor instead.
 func (*LogTail) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogTail) GetHeight() uint64 {
@@ -548,18 +711,165 @@ func (x *LogTail) GetChainHashes() [][]byte {
 	return nil
 }
 
-// LogCut is a prefix of a log, and the height that it reaches.
-type LogCut struct {
+func (x *LogTail) GetTips() []*ShardTip {
+	if x != nil {
+		return x.Tips
+	}
+	return nil
+}
+
+func (x *LogTail) GetBlocks() []*LoggedBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// ShardTip is a shard's newest block in a log. epoch is the shard's, which may be later than that block's.
+type ShardTip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *ShardTip) Reset() {
+	*x = ShardTip{}
+	mi := &file_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardTip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardTip) ProtoMessage() {}
+
+func (x *ShardTip) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardTip.ProtoReflect.Descriptor instead.
+func (*ShardTip) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardTip) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShardTip) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ShardTip) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// LoggedBlock identifies a block in a log.
+type LoggedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedBlock) Reset() {
+	*x = LoggedBlock{}
+	mi := &file_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedBlock) ProtoMessage() {}
+
+func (x *LoggedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedBlock.ProtoReflect.Descriptor instead.
+func (*LoggedBlock) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LoggedBlock) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LoggedBlock) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LoggedBlock) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LoggedBlock) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// LogCut is a prefix of a log, and the height that it reaches.
+type LogCut struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Height   uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Tips     []*ShardTip            `protobuf:"bytes,3,rep,name=tips,proto3" json:"tips,omitempty"`
+	// A later entry of the log changes the configuration.
+	PrecedesConfigChange bool `protobuf:"varint,4,opt,name=precedes_config_change,json=precedesConfigChange,proto3" json:"precedes_config_change,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
 func (x *LogCut) Reset() {
 	*x = LogCut{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +881,7 @@ func (x *LogCut) String() string {
 func (*LogCut) ProtoMessage() {}
 
 func (x *LogCut) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +894,7 @@ func (x *LogCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCut.ProtoReflect.Descriptor instead.
 func (*LogCut) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogCut) GetPosition() *LogPosition {
@@ -601,6 +911,20 @@ func (x *LogCut) GetHeight() uint64 {
 	return 0
 }
 
+func (x *LogCut) GetTips() []*ShardTip {
+	if x != nil {
+		return x.Tips
+	}
+	return nil
+}
+
+func (x *LogCut) GetPrecedesConfigChange() bool {
+	if x != nil {
+		return x.PrecedesConfigChange
+	}
+	return false
+}
+
 // Enrollment identifies the certificates of one process. id is empty if an earlier release has issued them.
 type Enrollment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +936,7 @@ type Enrollment struct {
 
 func (x *Enrollment) Reset() {
 	*x = Enrollment{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +948,7 @@ func (x *Enrollment) String() string {
 func (*Enrollment) ProtoMessage() {}
 
 func (x *Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +961,7 @@ func (x *Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
 func (*Enrollment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enrollment) GetName() string {
@@ -670,7 +994,7 @@ type Retirements struct {
 
 func (x *Retirements) Reset() {
 	*x = Retirements{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +1006,7 @@ func (x *Retirements) String() string {
 func (*Retirements) ProtoMessage() {}
 
 func (x *Retirements) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +1019,7 @@ func (x *Retirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirements.ProtoReflect.Descriptor instead.
 func (*Retirements) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retirements) GetEnrollments() []*Enrollment {
@@ -735,7 +1059,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\rPresenceReply\x12\x1f\n" +
 	"\vheard_nodes\x18\x01 \x03(\tR\n" +
 	"heardNodes\x12\x1e\n" +
-	"\vis_disk_low\x18\x02 \x01(\bR\tisDiskLow\"\x93\x05\n" +
+	"\vis_disk_low\x18\x02 \x01(\bR\tisDiskLow\"\xba\x05\n" +
 	"\x15ForcedRecoveryRequest\x12<\n" +
 	"\x04step\x18\x01 \x01(\x0e2(.pollard.wire.ForcedRecoveryRequest.StepR\x04step\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -745,7 +1069,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\fincarnations\x18\x06 \x03(\v25.pollard.wire.ForcedRecoveryRequest.IncarnationsEntryR\fincarnations\x12>\n" +
 	"\rlast_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\flastPosition\x12>\n" +
 	"\rkept_position\x18\b \x01(\v2\x19.pollard.wire.LogPositionR\fkeptPosition\x126\n" +
-	"\acommand\x18\t \x01(\v2\x1c.pollard.wire.ForcedRecoveryR\acommand\x1a?\n" +
+	"\acommand\x18\t \x01(\v2\x1c.pollard.wire.ForcedRecoveryR\acommand\x12%\n" +
+	"\x0ewith_inventory\x18\n" +
+	" \x01(\bR\rwithInventory\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"X\n" +
@@ -757,7 +1083,7 @@ const file_recovery_proto_rawDesc = "" +
 	"STEP_FENCE\x10\x02\x12\x0f\n" +
 	"\vSTEP_APPEND\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STEP_ADOPT\x10\x04\"\x94\x04\n" +
+	"STEP_ADOPT\x10\x04\"\xcf\x04\n" +
 	"\x13ForcedRecoveryReply\x12<\n" +
 	"\x04step\x18\x01 \x01(\x0e2(.pollard.wire.ForcedRecoveryRequest.StepR\x04step\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -770,21 +1096,46 @@ const file_recovery_proto_rawDesc = "" +
 	"\x10exposed_position\x18\t \x01(\v2\x19.pollard.wire.LogPositionR\x0fexposedPosition\x12)\n" +
 	"\x04tail\x18\n" +
 	" \x01(\v2\x15.pollard.wire.LogTailR\x04tail\x12%\n" +
-	"\x0ereceipt_height\x18\v \x01(\x04R\rreceiptHeight\"k\n" +
+	"\x0ereceipt_height\x18\v \x01(\x04R\rreceiptHeight\x129\n" +
+	"\tinventory\x18\f \x01(\v2\x1b.pollard.wire.NodeInventoryR\tinventory\"E\n" +
+	"\rNodeInventory\x124\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1c.pollard.wire.StoreInventoryR\x06stores\"\x99\x02\n" +
+	"\x0eStoreInventory\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"is_opening\x18\x02 \x01(\bR\tisOpening\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x128\n" +
+	"\fsaved_bodies\x18\x05 \x03(\v2\x15.pollard.wire.BlockIDR\vsavedBodies\x124\n" +
+	"\x16missing_history_number\x18\x06 \x01(\x04R\x14missingHistoryNumber\x124\n" +
+	"\x16missing_history_height\x18\a \x01(\x04R\x14missingHistoryHeight\"k\n" +
 	"\vProbeAnswer\x128\n" +
 	"\n" +
 	"enrollment\x18\x01 \x01(\v2\x18.pollard.wire.EnrollmentR\n" +
 	"enrollment\x12\"\n" +
-	"\fregistration\x18\x02 \x01(\fR\fregistration\"\xbf\x01\n" +
+	"\fregistration\x18\x02 \x01(\fR\fregistration\"\x9e\x02\n" +
 	"\aLogTail\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
 	"\x04cuts\x18\x04 \x03(\v2\x14.pollard.wire.LogCutR\x04cuts\x12!\n" +
-	"\fchain_hashes\x18\x05 \x03(\fR\vchainHashes\"W\n" +
+	"\fchain_hashes\x18\x05 \x03(\fR\vchainHashes\x12*\n" +
+	"\x04tips\x18\x06 \x03(\v2\x16.pollard.wire.ShardTipR\x04tips\x121\n" +
+	"\x06blocks\x18\a \x03(\v2\x19.pollard.wire.LoggedBlockR\x06blocks\"P\n" +
+	"\bShardTip\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"i\n" +
+	"\vLoggedBlock\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xb9\x01\n" +
 	"\x06LogCut\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"0\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12*\n" +
+	"\x04tips\x18\x03 \x03(\v2\x16.pollard.wire.ShardTipR\x04tips\x124\n" +
+	"\x16precedes_config_change\x18\x04 \x01(\bR\x14precedesConfigChange\"0\n" +
 	"\n" +
 	"Enrollment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -810,47 +1161,58 @@ func file_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_recovery_proto_goTypes = []any{
 	(ForcedRecoveryRequest_Step)(0), // 0: pollard.wire.ForcedRecoveryRequest.Step
 	(*PresencePoll)(nil),            // 1: pollard.wire.PresencePoll
 	(*PresenceReply)(nil),           // 2: pollard.wire.PresenceReply
 	(*ForcedRecoveryRequest)(nil),   // 3: pollard.wire.ForcedRecoveryRequest
 	(*ForcedRecoveryReply)(nil),     // 4: pollard.wire.ForcedRecoveryReply
-	(*ProbeAnswer)(nil),             // 5: pollard.wire.ProbeAnswer
-	(*LogTail)(nil),                 // 6: pollard.wire.LogTail
-	(*LogCut)(nil),                  // 7: pollard.wire.LogCut
-	(*Enrollment)(nil),              // 8: pollard.wire.Enrollment
-	(*Retirements)(nil),             // 9: pollard.wire.Retirements
-	nil,                             // 10: pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
-	(*LogPosition)(nil),             // 11: pollard.wire.LogPosition
-	(*ForcedRecovery)(nil),          // 12: pollard.wire.ForcedRecovery
-	(*RecoveryReply)(nil),           // 13: pollard.wire.RecoveryReply
-	(*Config)(nil),                  // 14: pollard.wire.Config
+	(*NodeInventory)(nil),           // 5: pollard.wire.NodeInventory
+	(*StoreInventory)(nil),          // 6: pollard.wire.StoreInventory
+	(*ProbeAnswer)(nil),             // 7: pollard.wire.ProbeAnswer
+	(*LogTail)(nil),                 // 8: pollard.wire.LogTail
+	(*ShardTip)(nil),                // 9: pollard.wire.ShardTip
+	(*LoggedBlock)(nil),             // 10: pollard.wire.LoggedBlock
+	(*LogCut)(nil),                  // 11: pollard.wire.LogCut
+	(*Enrollment)(nil),              // 12: pollard.wire.Enrollment
+	(*Retirements)(nil),             // 13: pollard.wire.Retirements
+	nil,                             // 14: pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
+	(*LogPosition)(nil),             // 15: pollard.wire.LogPosition
+	(*ForcedRecovery)(nil),          // 16: pollard.wire.ForcedRecovery
+	(*RecoveryReply)(nil),           // 17: pollard.wire.RecoveryReply
+	(*BlockID)(nil),                 // 18: pollard.wire.BlockID
+	(*Config)(nil),                  // 19: pollard.wire.Config
 }
 var file_recovery_proto_depIdxs = []int32{
 	0,  // 0: pollard.wire.ForcedRecoveryRequest.step:type_name -> pollard.wire.ForcedRecoveryRequest.Step
-	9,  // 1: pollard.wire.ForcedRecoveryRequest.retirements:type_name -> pollard.wire.Retirements
-	10, // 2: pollard.wire.ForcedRecoveryRequest.incarnations:type_name -> pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
-	11, // 3: pollard.wire.ForcedRecoveryRequest.last_position:type_name -> pollard.wire.LogPosition
-	11, // 4: pollard.wire.ForcedRecoveryRequest.kept_position:type_name -> pollard.wire.LogPosition
-	12, // 5: pollard.wire.ForcedRecoveryRequest.command:type_name -> pollard.wire.ForcedRecovery
+	13, // 1: pollard.wire.ForcedRecoveryRequest.retirements:type_name -> pollard.wire.Retirements
+	14, // 2: pollard.wire.ForcedRecoveryRequest.incarnations:type_name -> pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
+	15, // 3: pollard.wire.ForcedRecoveryRequest.last_position:type_name -> pollard.wire.LogPosition
+	15, // 4: pollard.wire.ForcedRecoveryRequest.kept_position:type_name -> pollard.wire.LogPosition
+	16, // 5: pollard.wire.ForcedRecoveryRequest.command:type_name -> pollard.wire.ForcedRecovery
 	0,  // 6: pollard.wire.ForcedRecoveryReply.step:type_name -> pollard.wire.ForcedRecoveryRequest.Step
-	9,  // 7: pollard.wire.ForcedRecoveryReply.retirements:type_name -> pollard.wire.Retirements
-	5,  // 8: pollard.wire.ForcedRecoveryReply.probe_answers:type_name -> pollard.wire.ProbeAnswer
-	13, // 9: pollard.wire.ForcedRecoveryReply.state:type_name -> pollard.wire.RecoveryReply
-	11, // 10: pollard.wire.ForcedRecoveryReply.exposed_position:type_name -> pollard.wire.LogPosition
-	6,  // 11: pollard.wire.ForcedRecoveryReply.tail:type_name -> pollard.wire.LogTail
-	8,  // 12: pollard.wire.ProbeAnswer.enrollment:type_name -> pollard.wire.Enrollment
-	14, // 13: pollard.wire.LogTail.config:type_name -> pollard.wire.Config
-	7,  // 14: pollard.wire.LogTail.cuts:type_name -> pollard.wire.LogCut
-	11, // 15: pollard.wire.LogCut.position:type_name -> pollard.wire.LogPosition
-	8,  // 16: pollard.wire.Retirements.enrollments:type_name -> pollard.wire.Enrollment
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 7: pollard.wire.ForcedRecoveryReply.retirements:type_name -> pollard.wire.Retirements
+	7,  // 8: pollard.wire.ForcedRecoveryReply.probe_answers:type_name -> pollard.wire.ProbeAnswer
+	17, // 9: pollard.wire.ForcedRecoveryReply.state:type_name -> pollard.wire.RecoveryReply
+	15, // 10: pollard.wire.ForcedRecoveryReply.exposed_position:type_name -> pollard.wire.LogPosition
+	8,  // 11: pollard.wire.ForcedRecoveryReply.tail:type_name -> pollard.wire.LogTail
+	5,  // 12: pollard.wire.ForcedRecoveryReply.inventory:type_name -> pollard.wire.NodeInventory
+	6,  // 13: pollard.wire.NodeInventory.stores:type_name -> pollard.wire.StoreInventory
+	18, // 14: pollard.wire.StoreInventory.saved_bodies:type_name -> pollard.wire.BlockID
+	12, // 15: pollard.wire.ProbeAnswer.enrollment:type_name -> pollard.wire.Enrollment
+	19, // 16: pollard.wire.LogTail.config:type_name -> pollard.wire.Config
+	11, // 17: pollard.wire.LogTail.cuts:type_name -> pollard.wire.LogCut
+	9,  // 18: pollard.wire.LogTail.tips:type_name -> pollard.wire.ShardTip
+	10, // 19: pollard.wire.LogTail.blocks:type_name -> pollard.wire.LoggedBlock
+	15, // 20: pollard.wire.LogCut.position:type_name -> pollard.wire.LogPosition
+	9,  // 21: pollard.wire.LogCut.tips:type_name -> pollard.wire.ShardTip
+	12, // 22: pollard.wire.Retirements.enrollments:type_name -> pollard.wire.Enrollment
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -866,7 +1228,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

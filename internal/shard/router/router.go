@@ -4,12 +4,11 @@
 // A leader answers a forward only once, with a pending receipt that names a block. The router then
 // watches the chain for that block, so the outcome reaches the caller even if the leader has died.
 //
-// Every function in this package but GetReceiptHeight runs on Options.Loop.
+// Every function in this package runs on Options.Loop.
 package router
 
 import (
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -59,6 +58,14 @@ type Options struct {
 	OnOverload func(count int)
 	// Meter, if set, gets FinishRequest once each submission has its first answers. The caller of Submit has started the request.
 	Meter *congestion.Meter
+	// Heights, if set, gets each final height before a caller does.
+	Heights HeightRecorder
+}
+
+// HeightRecorder has those methods of client.Client.
+type HeightRecorder interface {
+	IsHeightRecorded(block.Height) bool
+	RecordReceiptHeight(height block.Height, done func())
 }
 
 // Router routes requests to one shard.
@@ -69,8 +76,6 @@ type Router struct {
 	config *wire.Config
 	// lastID starts at a random value, so that a reply to an earlier incarnation matches no request.
 	lastID uint64
-	// receiptHeight is the greatest height in a reply's receipts, which status may not have reached.
-	receiptHeight atomic.Uint64
 
 	submissions schedule[*submission]
 	// abandonedCount submissions have timed out since the last call of pruneWatches.
@@ -143,9 +148,8 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		}
 		updates, err = receipt.DecodeUpdatesInto(r.replyBuffer, message.GetUpdates())
 		r.replyBuffer = updates
-		r.recordReceiptHeight(updates)
 		switch id := message.GetId(); {
-		case err != nil:
+		case err != nil, r.deferUntilRecorded(from, message, updates):
 		case message.GetNeedsRenewal():
 			r.renewForward(from, id)
 		case message.GetNeedsResend():
@@ -166,8 +170,9 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 					updates[index].HoldEndingHeight = block.Height(message.GetHoldEndingHeight())
 				}
 			}
-			r.recordReceiptHeight(updates)
-			r.handleReadReply(from, message.GetId(), reply{updates: updates, isPartial: message.GetIsPartial()})
+			if !r.deferUntilRecorded(from, message, updates) {
+				r.handleReadReply(from, message.GetId(), reply{updates: updates, isPartial: message.GetIsPartial()})
+			}
 		}
 	case *wire.QueryReply:
 		r.handleReadReply(from, message.GetId(), newQueryReply(message))
@@ -177,18 +182,19 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 	}
 }
 
-func (r *Router) recordReceiptHeight(updates []receipt.Update) {
+// deferUntilRecorded reports whether updates, those of message, have a final height that this node's disk lacks. message is then handled
+// again once the disk has it, so that no forced recovery drops a block whose receipt a survivor has passed on.
+func (r *Router) deferUntilRecorded(from string, message proto.Message, updates []receipt.Update) bool {
 	var height block.Height
 	for index := range updates {
 		height = max(height, updates[index].Height, updates[index].HoldEndingHeight)
 	}
-	if height > r.GetReceiptHeight() {
-		r.receiptHeight.Store(uint64(height))
+	if height <= r.status.Height || r.Heights == nil || r.Heights.IsHeightRecorded(height) {
+		return false
 	}
+	r.Heights.RecordReceiptHeight(height, func() { r.Loop.Post(func() { r.HandleReply(from, message) }) })
+	return true
 }
-
-// GetReceiptHeight returns the greatest height that a replica has reported as final to this router. It may run on any goroutine.
-func (r *Router) GetReceiptHeight() block.Height { return block.Height(r.receiptHeight.Load()) }
 
 // postponeResend handles a leader's report that the forward with id is still in progress. The next resend
 // waits as after minAttemptCount attempts, at least.

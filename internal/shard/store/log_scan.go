@@ -19,6 +19,8 @@ type BodyLocator struct {
 type LogVisitor struct {
 	VisitCommit func(*block.Entry) error
 	VisitBody   func(BodyLocator) error
+	// SkipCommit, if set, gets the number of each commit that the scan finds below its minHeight.
+	SkipCommit func(block.Number)
 }
 
 // ScanLog visits the commits from minHeight on and at least the bodies of all later blocks. It holds one segment in
@@ -51,6 +53,9 @@ func (s *Salvager) ScanLog(ctx context.Context, minHeight block.Height, visitor 
 					err = visitor.VisitCommit(&entry)
 				} else {
 					skippedNumber = max(skippedNumber, entry.Header.Number)
+					if visitor.SkipCommit != nil {
+						visitor.SkipCommit(entry.Header.Number)
+					}
 				}
 			}
 			if err != nil {

@@ -230,8 +230,8 @@ type AdminServiceClient interface {
 	SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error)
 	// Retires orderers and nodes that are lost for good, and resumes the chain without them. If the orderers have no leader, that
 	// starts a new generation, and the token is checked against the last configuration that the node knows. It fails with
-	// "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
-	// survivor or the history location knows to be final.
+	// "failed_precondition" if one of them answers, if another orderer, another node or the history location does not, or if it
+	// would lose a block that a survivor or the location has or knows to be final.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
 	// Describes what replaces a block that RecoverCluster has discarded.
 	GetLostBlock(context.Context, *v1.GetLostBlockRequest) (*v1.GetLostBlockResponse, error)
@@ -290,8 +290,8 @@ type AdminServiceHandler interface {
 	SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error)
 	// Retires orderers and nodes that are lost for good, and resumes the chain without them. If the orderers have no leader, that
 	// starts a new generation, and the token is checked against the last configuration that the node knows. It fails with
-	// "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
-	// survivor or the history location knows to be final.
+	// "failed_precondition" if one of them answers, if another orderer, another node or the history location does not, or if it
+	// would lose a block that a survivor or the location has or knows to be final.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
 	// Describes what replaces a block that RecoverCluster has discarded.
 	GetLostBlock(context.Context, *v1.GetLostBlockRequest) (*v1.GetLostBlockResponse, error)
