@@ -22,7 +22,7 @@ The comparison cannot halt a healthy cluster for a reason of its own: the value 
 
 **Cost.** 9 bytes in each log entry and about 15 in each stream update. Not benchmarked. Orderers now also halt if the lost entries were only clock records or refused commands, as they already did for a loss across terms.
 
-**What remains.** The fork runs until a node that saw more is reachable. The check is skipped after 4,096 further leaders. A fork that has lost the activation of version 4 is missed by a node that never restarted,
+**What remains.** The fork runs until a node that saw more is reachable. The check [was skipped](ordering-two-missed-fork-detections.md) after 4,096 further leaders. A fork that has lost the activation of version 4 is missed by a node that never restarted,
 and once it has activated that version itself and restarted from a checkpoint that is before its activation and after the node's entry. The other comparisons still apply in those cases.
 
 **Tests.** `TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain`, `TestRunningNodeHaltsAForkThatHasLostOnlyAConfigChange`, `TestNodeDetectsALostEpochInTheSameTerm` and `TestNodeDetectsALostActivationOfVersion4`.

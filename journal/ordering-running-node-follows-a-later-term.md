@@ -12,6 +12,6 @@ followed a heartbeat, and so raced with the stream. If the update came first, it
 
 **Cost.** About 10 bytes in each request, of which a node sends 20 per second. Not benchmarked.
 
-**What remains.** An orderer that is not yet in a later term at the node's request can enter it and send entries before the next request, 50 ms later. No test shows this.
+An orderer could still enter a later term [between two requests](ordering-two-missed-fork-detections.md).
 
 **Test.** `TestRunningNodeDoesNotFollowAForkOfALaterTerm`.

@@ -18,7 +18,7 @@ Comparing only versions was rejected: after any configuration change, a power lo
 **Cost.** A node with an empty disk waits for one more round trip and retry, and for ever while every other node and an orderer are down. If all processes lose power just after a change of the nodes,
 before any surviving orderer has stored its commit index, they need the fifth orderer.
 
-**What remains.** An orderer reports an applied addition one fsync before its commit index is durable. That matters only if no other node has recorded the addition either.
+An orderer still reported an applied addition [one fsync early](ordering-addition-reported-before-its-fsync.md).
 
 **Tests.** `TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode`, `TestRecoveryWaitsForANewNodeThatOnlyARestartedNodeHasSeen` and `TestNewNodeNeedsAnotherNodeOrAllOrderers`.
 The Spin case `new-node` holds in 13,881 states, and `without-node-admission` forks. The model has only the first condition, and no restart of a node.

@@ -47,7 +47,7 @@ type applier struct {
 	isConfigRecorded bool
 	history          appliedLog
 	terms            termHistory
-	leaders          wire.LeaderSpans
+	leaders          leaderHistory
 	// committed holds the MsgStorageApply messages whose entries are not all applied.
 	committed []committedBatch
 	// preparations is keyed by log index.
@@ -73,7 +73,7 @@ type preparation struct {
 func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot) {
 	a.state, a.position, a.isConfigRecorded = state, checkpoint.GetPosition(), checkpoint.GetIsConfigRecorded()
 	a.history, a.preparations = appliedLog{previousIndex: a.position.GetIndex()}, map[uint64]*preparation{}
-	a.terms, a.leaders = decodeTermHistory(checkpoint), checkpoint.GetLeaderSpans()
+	a.terms, a.leaders = decodeTermHistory(checkpoint), decodeLeaderHistory(checkpoint)
 	a.records.resetTip(chainTip{state.Height, state.ChainHash})
 }
 
@@ -81,9 +81,11 @@ func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot)
 // selects inboxes, and nil all of them.
 func (a *applier) captureCheckpoint(isIncluded func(block.ShardID) bool) func() *wire.ChainSnapshot {
 	position, isConfigRecorded, encode := a.position, a.isConfigRecorded, a.state.CaptureSnapshot(isIncluded)
-	termSpans, leaderSpans := a.terms.encodeSpans(), a.leaders
+	termSpans, leaders := a.terms.encodeSpans(), a.leaders
 	return func() *wire.ChainSnapshot {
-		return &wire.ChainSnapshot{Position: position, State: encode(), IsConfigRecorded: isConfigRecorded, TermSpans: termSpans, LeaderSpans: leaderSpans}
+		return &wire.ChainSnapshot{
+			Position: position, State: encode(), IsConfigRecorded: isConfigRecorded, TermSpans: termSpans, LeaderSpans: leaders.spans, EarlierLeaders: leaders.earlier,
+		}
 	}
 }
 
@@ -182,7 +184,7 @@ func (a *applier) applyEntry(p *preparation) {
 	a.position = &wire.LogPosition{Term: p.entry.GetTerm(), Index: p.entry.GetIndex()}
 	a.terms.appendPosition(a.position)
 	if len(p.entry.GetData()) > 0 {
-		a.leaders = a.leaders.AppendEntry(a.position.GetIndex(), p.proposal.GetLeaderIncarnation())
+		a.leaders.appendEntry(a.position.GetIndex(), p.proposal.GetLeaderIncarnation())
 	}
 	var events []chain.Event
 	err := p.err

@@ -70,7 +70,7 @@ func (m *member) checkExposedState(node string, exposed *wire.ExposedState, done
 		return
 	}
 	// A node records an exposed state only from version 4 on, so an earlier chain has lost that activation.
-	if index := exposed.GetIndex(); chain.GetActiveVersion(state.Config) < version.V4 || m.applier.leaders.ExcludesEntry(index, exposed.GetLeaderIncarnation()) {
+	if index := exposed.GetIndex(); chain.GetActiveVersion(state.Config) < version.V4 || m.applier.leaders.excludesEntry(index, exposed.GetLeaderIncarnation()) {
 		m.fail(fmt.Errorf("%w: %s has exposed entry %d, but the log has another leader's entry at that index", errEntriesLost, node, index))
 		return
 	}

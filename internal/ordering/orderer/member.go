@@ -191,7 +191,11 @@ func (m *member) installSnapshot(offer *raftpb.Message, checkpoint *wire.ChainSn
 		m.checkpointer.resetCounts()
 		m.resetState(state, checkpoint)
 		m.records.installCount++
-		m.raft.log.committer.Commit(func() { m.records.installCount-- })
+		m.admission.unsyncedCount++
+		m.raft.log.committer.Commit(func() {
+			m.records.installCount--
+			m.admission.unsyncedCount--
+		})
 		m.publishConfig(state.Config)
 		m.applier.applyCommitted()
 	}
@@ -217,7 +221,12 @@ func (m *member) handleAppliedEntry(proposal *wire.Proposal, events []chain.Even
 		m.publishConfig(events[0].Config)
 		m.admission.observeConfig(events[0].Config)
 		if m.admission.additionVersion == events[0].Config.GetVersion() {
-			m.loop.Post(m.raft.writeCommitIndex) // A restarted orderer must know the node before it has a leader.
+			// A restarted orderer must know the node before it has a leader.
+			m.admission.unsyncedCount++
+			m.loop.Post(func() {
+				m.raft.writeCommitIndex()
+				m.raft.RunWhenDurable(func() { m.admission.unsyncedCount-- })
+			})
 		}
 	}
 }
@@ -288,6 +297,7 @@ func (m *member) sendPeerHeartbeats() {
 	if m.raft.getLeader() == nil {
 		own.leaderlessPosition = m.raft.log.getLastPosition()
 	}
+	own.hasUnsyncedAddition = m.admission.unsyncedCount > 0
 	own.forwardedRunCount, own.forwardedRunBytes = m.proposals.forwardedRunCount, m.proposals.forwardedRunBytes
 	if m.isUnreached(m.newestExposed.GetPosition()) {
 		own.unreachedPosition = m.newestExposed

@@ -9,7 +9,7 @@ import (
 
 // nodeAdmission withholds a node's first snapshot until every recovery through the nodes would wait for that node. Such a
 // recovery knows only the nodes that its repliers know. So the addition must be durable on a node that has exposed
-// something before, or be known to all orderers.
+// something before, or on all orderers.
 type nodeAdmission struct {
 	*environment
 	peers *peerSet
@@ -17,6 +17,8 @@ type nodeAdmission struct {
 	config *wire.Config
 	// additionVersion is at or after the last config version that added a node.
 	additionVersion uint64
+	// unsyncedCount counts the applied additions, and the snapshots that may have one, which this orderer's disk does not yet have as committed.
+	unsyncedCount int
 	// knownVersion is the newest config version that such a recovery would learn, if hasKnownVersion.
 	knownVersion    uint64
 	hasKnownVersion bool
@@ -59,11 +61,15 @@ func (a *nodeAdmission) raiseKnownVersion(version uint64) {
 	a.knownVersion, a.hasKnownVersion = max(a.knownVersion, version), true
 }
 
+func (a *nodeAdmission) isSyncedOnAllOrderers() bool {
+	return a.unsyncedCount == 0 && !slices.ContainsFunc(a.peers.listOthers(), func(other *peer) bool {
+		return other.digest == nil || other.digest.GetConfigVersion() < a.additionVersion || other.heartbeat.GetHasUnsyncedAddition()
+	})
+}
+
 // admitNewNode reports whether a node whose request has no exposed state may get a snapshot. If not, it asks the nodes for reports.
 func (a *nodeAdmission) admitNewNode(name string) bool {
-	if a.hasVersion3Position[name] || a.hasKnownVersion && a.knownVersion >= a.additionVersion || !slices.ContainsFunc(a.peers.listOthers(), func(other *peer) bool {
-		return other.digest == nil || other.digest.GetConfigVersion() < a.additionVersion
-	}) {
+	if a.hasVersion3Position[name] || a.hasKnownVersion && a.knownVersion >= a.additionVersion || a.isSyncedOnAllOrderers() {
 		return true
 	}
 	for _, node := range a.config.GetNodes() {

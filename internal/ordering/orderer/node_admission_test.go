@@ -92,3 +92,31 @@ func TestNewNodeNeedsAnotherNodeOrAllOrderers(t *testing.T) {
 		c.waitUntil("a view on the new node", func() bool { return added.client.View() != nil })
 	}
 }
+
+func TestNewNodeWaitsUntilEveryOrdererHasSyncedItsAddition(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.RunFor(time.Second)
+	leader, followers := c.waitForLeader()
+	slow, additionIndex := followers[0], leader.orderer.Status().GetCommitIndex()+1
+	added := &machine{name: "node-4", disk: c.NewDisk()}
+	config := proto.CloneOf(c.genesis.GetConfig())
+	config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: added.name})
+	c.cutPower(c.nodes...)
+	c.startMachines(added)
+	// The slow orderer has the entry before it learns of the commit, and then needs a second for each fsync.
+	c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
+		envelope, _ := message.(*wire.OrdererEnvelope)
+		return to != slow.name || len(envelope.GetEntries()) > 0
+	}
+	command := &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: config}}}
+	leader.orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.Proposal{Command: command})
+	c.RunFor(20 * time.Millisecond)
+	slow.process.SyncDelay, c.network.Filter = time.Second, nil
+
+	c.RunFor(900 * time.Millisecond)
+	if applied := slow.orderer.Status().GetAppliedIndex(); applied != additionIndex || added.client.View() != nil {
+		t.Errorf("%s has applied entry %d and %s has the view %v, expected entry %d and no view before the fsync", slow.name, applied, added.name, added.client.View() != nil, additionIndex)
+	}
+	c.waitUntil("a view on the new node", func() bool { return added.client.View() != nil })
+}

@@ -186,14 +186,15 @@ func (s *peerSet) buildEnvelope(recipient *peer) *wire.OrdererEnvelope {
 
 // ownCondition is what an orderer reports about itself.
 type ownCondition struct {
-	writeLatency       time.Duration
-	canLead            bool
-	forwardedRunCount  uint64
-	forwardedRunBytes  uint64
-	unreachedPosition  *wire.NodePosition
-	leaderlessPosition *wire.LogPosition
-	digest             *wire.StateDigest
-	clocks             ledgertime.Reading
+	writeLatency        time.Duration
+	canLead             bool
+	hasUnsyncedAddition bool
+	forwardedRunCount   uint64
+	forwardedRunBytes   uint64
+	unreachedPosition   *wire.NodePosition
+	leaderlessPosition  *wire.LogPosition
+	digest              *wire.StateDigest
+	clocks              ledgertime.Reading
 }
 
 func (s *peerSet) sendHeartbeats(own ownCondition) {
@@ -208,7 +209,7 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 			MaxLag:   uint64(own.clocks.MaxLag.Microseconds()),
 			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
 			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()), ForwardedRunCount: own.forwardedRunCount,
-			ForwardedRunBytes: own.forwardedRunBytes, UnreachedPosition: own.unreachedPosition, Distance: distance,
+			ForwardedRunBytes: own.forwardedRunBytes, UnreachedPosition: own.unreachedPosition, Distance: distance, HasUnsyncedAddition: own.hasUnsyncedAddition,
 		}
 		if recipient == s.self {
 			recipient.heartbeat = heartbeat

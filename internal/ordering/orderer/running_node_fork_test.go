@@ -3,6 +3,7 @@ package orderer_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -134,4 +135,29 @@ func TestRunningNodeDoesNotFollowAForkOfALaterTerm(t *testing.T) {
 		return !isHeartbeat || to != c.nodes[0].name
 	}
 	c.requireHaltForPausedNode(resume)
+}
+
+// The node's only request arrives before the election, when the follower cannot yet tell a lost position from its own lag.
+func TestSubscriptionOfAnEarlierTermGetsNoEntryThatReplacesItsPosition(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.RunFor(time.Second)
+	leader, followers := c.waitForLeader()
+	term, index := leader.orderer.Status().GetTerm(), leader.orderer.Status().GetCommitIndex()
+	c.cutPower(leader, c.nodes[0])
+	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		if update, _ := message.(*wire.StreamUpdate); to == c.nodes[0].name && update.GetCommit().GetTerm() > term {
+			t.Errorf("%s has sent {%v}, expected it to wait for the node's next request", from.Name, update)
+		}
+		return true
+	}
+	request := &wire.StreamRequest{SubscriptionId: 1, Index: index, Position: &wire.LogPosition{Term: term, Index: index + 5}}
+	sendRequest := func() {
+		followers[0].orderer.HandleMessage(wire.Peer{Name: c.nodes[0].name, Role: wire.RoleNode}, request)
+	}
+	sendRequest()
+	c.waitUntil("a commit in a later term", func() bool { return followers[0].orderer.Status().GetCommitIndex() > index })
+	c.RunFor(100 * time.Millisecond)
+	sendRequest()
+	c.waitUntil("a halt", func() bool { return followers[0].orderer.Status().GetRole() == "halted" })
 }

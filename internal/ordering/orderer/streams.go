@@ -35,6 +35,9 @@ type subscription struct {
 	id          uint64
 	renewalTick int
 	sentIndex   uint64
+	// position is that of the node's last request, which was checked when the applied entry had checkedTerm.
+	position    *wire.LogPosition
+	checkedTerm uint64
 	// maxIndex is the last entry that the node may receive under checkedConfig.
 	maxIndex      uint64
 	checkedConfig *wire.Config
@@ -86,6 +89,7 @@ func (s *streamServer) handleRequest(node string, request *wire.StreamRequest) {
 		*subscriber = subscription{node: node, id: request.GetSubscriptionId()}
 	}
 	subscriber.renewalTick, subscriber.sentIndex = s.tickCount, max(subscriber.sentIndex, request.GetIndex())
+	subscriber.position, subscriber.checkedTerm = request.GetPosition(), s.applier.position.GetTerm()
 	for len(subscriber.unacknowledged) > 0 && subscriber.unacknowledged[0].index <= request.GetIndex() {
 		subscriber.unacknowledgedBytes -= subscriber.unacknowledged[0].size
 		subscriber.unacknowledged = subscriber.unacknowledged[1:]
@@ -111,6 +115,10 @@ func (s *streamServer) sendUpdates() {
 
 func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 	applied, history := s.applier.position, &s.applier.history
+	// An entry of a later term would replace the position that may prove a fork. The check of the node's next request decides.
+	if subscriber.checkedTerm != applied.GetTerm() && subscriber.position.GetIndex() != 0 && !s.applier.terms.includesPosition(subscriber.position) {
+		return
+	}
 	if subscriber.sentIndex < history.previousIndex {
 		history.startCatchUp(s.tickCount)
 		s.network.SendBulk(subscriber.node, &wire.StreamUpdate{PreviousIndex: subscriber.sentIndex, Commit: applied, IsCompacted: true})
@@ -132,7 +140,7 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 	}
 	for subscriber.sentIndex < lastIndex && subscriber.unacknowledgedBytes < maxUnacknowledgedBytes {
 		update, size := buildUpdate(subscriber.node, subscriber.sentIndex, history.listEntriesAfter(subscriber.sentIndex)[:lastIndex-subscriber.sentIndex])
-		update.Commit, update.LeaderSpans = commit, s.applier.leaders.SelectRange(update.GetPreviousIndex(), update.GetIndex())
+		update.Commit, update.LeaderSpans = commit, s.applier.leaders.spans.SelectRange(update.GetPreviousIndex(), update.GetIndex())
 		subscriber.sentIndex = update.GetIndex()
 		subscriber.unacknowledged = append(subscriber.unacknowledged, sentUpdate{update.GetIndex(), size})
 		subscriber.unacknowledgedBytes += size

@@ -122,7 +122,7 @@ func (x ChainQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChainQuery_Kind.Descriptor instead.
 func (ChainQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{20, 0}
+	return file_orderer_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // LogPosition identifies an entry of the orderers' raft log. Positions compare by term, then by index.
@@ -1000,9 +1000,11 @@ type ChainSnapshot struct {
 	// The newest terms up to position, oldest first. Terms may be missing. Set only from cluster version 4 on.
 	TermSpans []*TermSpan `protobuf:"bytes,4,rep,name=term_spans,json=termSpans,proto3" json:"term_spans,omitempty"`
 	// The newest spans up to position, oldest first. Set only from cluster version 4 on.
-	LeaderSpans   []*LeaderSpan `protobuf:"bytes,5,rep,name=leader_spans,json=leaderSpans,proto3" json:"leader_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderSpans []*LeaderSpan `protobuf:"bytes,5,rep,name=leader_spans,json=leaderSpans,proto3" json:"leader_spans,omitempty"`
+	// Set once leader_spans has dropped a span. Release 5 ignores and drops it.
+	EarlierLeaders *EarlierLeaders `protobuf:"bytes,6,opt,name=earlier_leaders,json=earlierLeaders,proto3" json:"earlier_leaders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChainSnapshot) Reset() {
@@ -1070,6 +1072,75 @@ func (x *ChainSnapshot) GetLeaderSpans() []*LeaderSpan {
 	return nil
 }
 
+func (x *ChainSnapshot) GetEarlierLeaders() *EarlierLeaders {
+	if x != nil {
+		return x.EarlierLeaders
+	}
+	return nil
+}
+
+// EarlierLeaders summarizes the dropped spans, which have covered the entries from first_index on.
+type EarlierLeaders struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The last entry of each incarnation in those spans.
+	Incarnations  []uint64 `protobuf:"fixed64,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	LastIndexes   []uint64 `protobuf:"varint,3,rep,packed,name=last_indexes,json=lastIndexes,proto3" json:"last_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierLeaders) Reset() {
+	*x = EarlierLeaders{}
+	mi := &file_orderer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierLeaders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierLeaders) ProtoMessage() {}
+
+func (x *EarlierLeaders) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierLeaders.ProtoReflect.Descriptor instead.
+func (*EarlierLeaders) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EarlierLeaders) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *EarlierLeaders) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *EarlierLeaders) GetLastIndexes() []uint64 {
+	if x != nil {
+		return x.LastIndexes
+	}
+	return nil
+}
+
 // LeaderSpan states that the proposals from first_index until the next span have this leader_incarnation. An entry
 // without data belongs to the span of its predecessor.
 type LeaderSpan struct {
@@ -1082,7 +1153,7 @@ type LeaderSpan struct {
 
 func (x *LeaderSpan) Reset() {
 	*x = LeaderSpan{}
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1165,7 @@ func (x *LeaderSpan) String() string {
 func (*LeaderSpan) ProtoMessage() {}
 
 func (x *LeaderSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1178,7 @@ func (x *LeaderSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderSpan.ProtoReflect.Descriptor instead.
 func (*LeaderSpan) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{13}
+	return file_orderer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaderSpan) GetFirstIndex() uint64 {
@@ -1136,7 +1207,7 @@ type TermSpan struct {
 
 func (x *TermSpan) Reset() {
 	*x = TermSpan{}
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1219,7 @@ func (x *TermSpan) String() string {
 func (*TermSpan) ProtoMessage() {}
 
 func (x *TermSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1232,7 @@ func (x *TermSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermSpan.ProtoReflect.Descriptor instead.
 func (*TermSpan) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{14}
+	return file_orderer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TermSpan) GetTerm() uint64 {
@@ -1204,7 +1275,7 @@ type ExposedState struct {
 
 func (x *ExposedState) Reset() {
 	*x = ExposedState{}
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1287,7 @@ func (x *ExposedState) String() string {
 func (*ExposedState) ProtoMessage() {}
 
 func (x *ExposedState) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1300,7 @@ func (x *ExposedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExposedState.ProtoReflect.Descriptor instead.
 func (*ExposedState) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{15}
+	return file_orderer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExposedState) GetPosition() *LogPosition {
@@ -1292,7 +1363,7 @@ type ConfigResult struct {
 
 func (x *ConfigResult) Reset() {
 	*x = ConfigResult{}
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1375,7 @@ func (x *ConfigResult) String() string {
 func (*ConfigResult) ProtoMessage() {}
 
 func (x *ConfigResult) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1388,7 @@ func (x *ConfigResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigResult.ProtoReflect.Descriptor instead.
 func (*ConfigResult) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{16}
+	return file_orderer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfigResult) GetPosition() *LogPosition {
@@ -1352,7 +1423,7 @@ type ChainSnapshotRequest struct {
 
 func (x *ChainSnapshotRequest) Reset() {
 	*x = ChainSnapshotRequest{}
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1435,7 @@ func (x *ChainSnapshotRequest) String() string {
 func (*ChainSnapshotRequest) ProtoMessage() {}
 
 func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1448,7 @@ func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{17}
+	return file_orderer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChainSnapshotRequest) GetDownloadId() uint64 {
@@ -1429,7 +1500,7 @@ type ChainSnapshotChunk struct {
 
 func (x *ChainSnapshotChunk) Reset() {
 	*x = ChainSnapshotChunk{}
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1512,7 @@ func (x *ChainSnapshotChunk) String() string {
 func (*ChainSnapshotChunk) ProtoMessage() {}
 
 func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1525,7 @@ func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{18}
+	return file_orderer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChainSnapshotChunk) GetDownloadId() uint64 {
@@ -1506,7 +1577,7 @@ type ChainRecord struct {
 
 func (x *ChainRecord) Reset() {
 	*x = ChainRecord{}
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1589,7 @@ func (x *ChainRecord) String() string {
 func (*ChainRecord) ProtoMessage() {}
 
 func (x *ChainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1602,7 @@ func (x *ChainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainRecord.ProtoReflect.Descriptor instead.
 func (*ChainRecord) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{19}
+	return file_orderer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChainRecord) GetEntry() []byte {
@@ -1575,7 +1646,7 @@ type ChainQuery struct {
 
 func (x *ChainQuery) Reset() {
 	*x = ChainQuery{}
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1658,7 @@ func (x *ChainQuery) String() string {
 func (*ChainQuery) ProtoMessage() {}
 
 func (x *ChainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1671,7 @@ func (x *ChainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainQuery.ProtoReflect.Descriptor instead.
 func (*ChainQuery) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{20}
+	return file_orderer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChainQuery) GetRequestId() uint64 {
@@ -1681,7 +1752,7 @@ type ChainReply struct {
 
 func (x *ChainReply) Reset() {
 	*x = ChainReply{}
-	mi := &file_orderer_proto_msgTypes[21]
+	mi := &file_orderer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1764,7 @@ func (x *ChainReply) String() string {
 func (*ChainReply) ProtoMessage() {}
 
 func (x *ChainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[21]
+	mi := &file_orderer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1777,7 @@ func (x *ChainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainReply.ProtoReflect.Descriptor instead.
 func (*ChainReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{21}
+	return file_orderer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChainReply) GetRequestId() uint64 {
@@ -1747,7 +1818,7 @@ type OrdererStatusRequest struct {
 
 func (x *OrdererStatusRequest) Reset() {
 	*x = OrdererStatusRequest{}
-	mi := &file_orderer_proto_msgTypes[22]
+	mi := &file_orderer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1830,7 @@ func (x *OrdererStatusRequest) String() string {
 func (*OrdererStatusRequest) ProtoMessage() {}
 
 func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[22]
+	mi := &file_orderer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1843,7 @@ func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusRequest.ProtoReflect.Descriptor instead.
 func (*OrdererStatusRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{22}
+	return file_orderer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OrdererStatusRequest) GetRequestId() uint64 {
@@ -1805,7 +1876,7 @@ type OrdererStatusReply struct {
 
 func (x *OrdererStatusReply) Reset() {
 	*x = OrdererStatusReply{}
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1888,7 @@ func (x *OrdererStatusReply) String() string {
 func (*OrdererStatusReply) ProtoMessage() {}
 
 func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1901,7 @@ func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusReply.ProtoReflect.Descriptor instead.
 func (*OrdererStatusReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{23}
+	return file_orderer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrdererStatusReply) GetRequestId() uint64 {
@@ -1938,7 +2009,7 @@ type OrdererEnvelope struct {
 
 func (x *OrdererEnvelope) Reset() {
 	*x = OrdererEnvelope{}
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2021,7 @@ func (x *OrdererEnvelope) String() string {
 func (*OrdererEnvelope) ProtoMessage() {}
 
 func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2034,7 @@ func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererEnvelope.ProtoReflect.Descriptor instead.
 func (*OrdererEnvelope) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{24}
+	return file_orderer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OrdererEnvelope) GetIncarnation() uint64 {
@@ -2046,7 +2117,7 @@ type StoredIncarnationNumbers struct {
 
 func (x *StoredIncarnationNumbers) Reset() {
 	*x = StoredIncarnationNumbers{}
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2129,7 @@ func (x *StoredIncarnationNumbers) String() string {
 func (*StoredIncarnationNumbers) ProtoMessage() {}
 
 func (x *StoredIncarnationNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2142,7 @@ func (x *StoredIncarnationNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredIncarnationNumbers.ProtoReflect.Descriptor instead.
 func (*StoredIncarnationNumbers) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{25}
+	return file_orderer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredIncarnationNumbers) GetNumbers() []uint64 {
@@ -2095,7 +2166,7 @@ type AppendRelay struct {
 
 func (x *AppendRelay) Reset() {
 	*x = AppendRelay{}
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2178,7 @@ func (x *AppendRelay) String() string {
 func (*AppendRelay) ProtoMessage() {}
 
 func (x *AppendRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2191,7 @@ func (x *AppendRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRelay.ProtoReflect.Descriptor instead.
 func (*AppendRelay) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{26}
+	return file_orderer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AppendRelay) GetLeaderId() uint64 {
@@ -2182,14 +2253,16 @@ type PeerHeartbeat struct {
 	// measured all, and is used only from cluster version 5 on.
 	Distance *uint64 `protobuf:"varint,160,opt,name=distance,proto3,oneof" json:"distance,omitempty"`
 	// The part of echo_time that the sender's clock has measured.
-	EchoHoldTime  *uint64 `protobuf:"varint,161,opt,name=echo_hold_time,json=echoHoldTime,proto3,oneof" json:"echo_hold_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EchoHoldTime *uint64 `protobuf:"varint,161,opt,name=echo_hold_time,json=echoHoldTime,proto3,oneof" json:"echo_hold_time,omitempty"`
+	// The sender has applied the addition of a node, but would not know it after a power loss. Release 5 never sets it.
+	HasUnsyncedAddition bool `protobuf:"varint,162,opt,name=has_unsynced_addition,json=hasUnsyncedAddition,proto3" json:"has_unsynced_addition,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2274,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2287,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{27}
+	return file_orderer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerHeartbeat) GetWallTime() uint64 {
@@ -2329,6 +2402,13 @@ func (x *PeerHeartbeat) GetEchoHoldTime() uint64 {
 	return 0
 }
 
+func (x *PeerHeartbeat) GetHasUnsyncedAddition() bool {
+	if x != nil {
+		return x.HasUnsyncedAddition
+	}
+	return false
+}
+
 // NodePosition is a position that a node has reported as exposed.
 type NodePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2340,7 +2420,7 @@ type NodePosition struct {
 
 func (x *NodePosition) Reset() {
 	*x = NodePosition{}
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2432,7 @@ func (x *NodePosition) String() string {
 func (*NodePosition) ProtoMessage() {}
 
 func (x *NodePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2445,7 @@ func (x *NodePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
 func (*NodePosition) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{28}
+	return file_orderer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodePosition) GetNode() string {
@@ -2394,7 +2474,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2486,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2499,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{29}
+	return file_orderer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClockStep) GetSize() int64 {
@@ -2450,7 +2530,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2542,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2555,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{30}
+	return file_orderer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StateDigest) GetPosition() *LogPosition {
@@ -2518,7 +2598,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[31]
+	mi := &file_orderer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2610,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[31]
+	mi := &file_orderer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2623,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{31}
+	return file_orderer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -2588,7 +2668,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[32]
+	mi := &file_orderer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2680,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[32]
+	mi := &file_orderer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2693,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{32}
+	return file_orderer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -2703,7 +2783,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[33]
+	mi := &file_orderer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2795,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[33]
+	mi := &file_orderer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2808,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{33}
+	return file_orderer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -2924,14 +3004,20 @@ const file_orderer_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\"\xfe\x01\n" +
+	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\"\xc5\x02\n" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
 	"\x12is_config_recorded\x18\x03 \x01(\bR\x10isConfigRecorded\x125\n" +
 	"\n" +
 	"term_spans\x18\x04 \x03(\v2\x16.pollard.wire.TermSpanR\ttermSpans\x12;\n" +
-	"\fleader_spans\x18\x05 \x03(\v2\x18.pollard.wire.LeaderSpanR\vleaderSpans\"O\n" +
+	"\fleader_spans\x18\x05 \x03(\v2\x18.pollard.wire.LeaderSpanR\vleaderSpans\x12E\n" +
+	"\x0fearlier_leaders\x18\x06 \x01(\v2\x1c.pollard.wire.EarlierLeadersR\x0eearlierLeaders\"x\n" +
+	"\x0eEarlierLeaders\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\x12!\n" +
+	"\flast_indexes\x18\x03 \x03(\x04R\vlastIndexes\"O\n" +
 	"\n" +
 	"LeaderSpan\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -3039,7 +3125,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xc9\x05\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xfe\x05\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -3058,7 +3144,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\fpending_step\x18\x16 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\x12\x17\n" +
 	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\x12 \n" +
 	"\bdistance\x18\xa0\x01 \x01(\x04H\x00R\bdistance\x88\x01\x01\x12*\n" +
-	"\x0eecho_hold_time\x18\xa1\x01 \x01(\x04H\x01R\fechoHoldTime\x88\x01\x01B\v\n" +
+	"\x0eecho_hold_time\x18\xa1\x01 \x01(\x04H\x01R\fechoHoldTime\x88\x01\x01\x123\n" +
+	"\x15has_unsynced_addition\x18\xa2\x01 \x01(\bR\x13hasUnsyncedAdditionB\v\n" +
 	"\t_distanceB\x11\n" +
 	"\x0f_echo_hold_time\"Y\n" +
 	"\fNodePosition\x12\x12\n" +
@@ -3121,7 +3208,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),         // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),             // 1: pollard.wire.ChainQuery.Kind
@@ -3138,71 +3225,73 @@ var file_orderer_proto_goTypes = []any{
 	(*TermRequest)(nil),              // 12: pollard.wire.TermRequest
 	(*TermReply)(nil),                // 13: pollard.wire.TermReply
 	(*ChainSnapshot)(nil),            // 14: pollard.wire.ChainSnapshot
-	(*LeaderSpan)(nil),               // 15: pollard.wire.LeaderSpan
-	(*TermSpan)(nil),                 // 16: pollard.wire.TermSpan
-	(*ExposedState)(nil),             // 17: pollard.wire.ExposedState
-	(*ConfigResult)(nil),             // 18: pollard.wire.ConfigResult
-	(*ChainSnapshotRequest)(nil),     // 19: pollard.wire.ChainSnapshotRequest
-	(*ChainSnapshotChunk)(nil),       // 20: pollard.wire.ChainSnapshotChunk
-	(*ChainRecord)(nil),              // 21: pollard.wire.ChainRecord
-	(*ChainQuery)(nil),               // 22: pollard.wire.ChainQuery
-	(*ChainReply)(nil),               // 23: pollard.wire.ChainReply
-	(*OrdererStatusRequest)(nil),     // 24: pollard.wire.OrdererStatusRequest
-	(*OrdererStatusReply)(nil),       // 25: pollard.wire.OrdererStatusReply
-	(*OrdererEnvelope)(nil),          // 26: pollard.wire.OrdererEnvelope
-	(*StoredIncarnationNumbers)(nil), // 27: pollard.wire.StoredIncarnationNumbers
-	(*AppendRelay)(nil),              // 28: pollard.wire.AppendRelay
-	(*PeerHeartbeat)(nil),            // 29: pollard.wire.PeerHeartbeat
-	(*NodePosition)(nil),             // 30: pollard.wire.NodePosition
-	(*ClockStep)(nil),                // 31: pollard.wire.ClockStep
-	(*StateDigest)(nil),              // 32: pollard.wire.StateDigest
-	(*LogEntry)(nil),                 // 33: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),          // 34: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),            // 35: pollard.wire.RecoveryReply
-	(*Command)(nil),                  // 36: pollard.wire.Command
-	(*ClockRecord)(nil),              // 37: pollard.wire.ClockRecord
-	(*Config)(nil),                   // 38: pollard.wire.Config
+	(*EarlierLeaders)(nil),           // 15: pollard.wire.EarlierLeaders
+	(*LeaderSpan)(nil),               // 16: pollard.wire.LeaderSpan
+	(*TermSpan)(nil),                 // 17: pollard.wire.TermSpan
+	(*ExposedState)(nil),             // 18: pollard.wire.ExposedState
+	(*ConfigResult)(nil),             // 19: pollard.wire.ConfigResult
+	(*ChainSnapshotRequest)(nil),     // 20: pollard.wire.ChainSnapshotRequest
+	(*ChainSnapshotChunk)(nil),       // 21: pollard.wire.ChainSnapshotChunk
+	(*ChainRecord)(nil),              // 22: pollard.wire.ChainRecord
+	(*ChainQuery)(nil),               // 23: pollard.wire.ChainQuery
+	(*ChainReply)(nil),               // 24: pollard.wire.ChainReply
+	(*OrdererStatusRequest)(nil),     // 25: pollard.wire.OrdererStatusRequest
+	(*OrdererStatusReply)(nil),       // 26: pollard.wire.OrdererStatusReply
+	(*OrdererEnvelope)(nil),          // 27: pollard.wire.OrdererEnvelope
+	(*StoredIncarnationNumbers)(nil), // 28: pollard.wire.StoredIncarnationNumbers
+	(*AppendRelay)(nil),              // 29: pollard.wire.AppendRelay
+	(*PeerHeartbeat)(nil),            // 30: pollard.wire.PeerHeartbeat
+	(*NodePosition)(nil),             // 31: pollard.wire.NodePosition
+	(*ClockStep)(nil),                // 32: pollard.wire.ClockStep
+	(*StateDigest)(nil),              // 33: pollard.wire.StateDigest
+	(*LogEntry)(nil),                 // 34: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),          // 35: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),            // 36: pollard.wire.RecoveryReply
+	(*Command)(nil),                  // 37: pollard.wire.Command
+	(*ClockRecord)(nil),              // 38: pollard.wire.ClockRecord
+	(*Config)(nil),                   // 39: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	36, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
-	37, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
+	37, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	38, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
 	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	2,  // 4: pollard.wire.StreamRequest.position:type_name -> pollard.wire.LogPosition
 	9,  // 5: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
 	2,  // 6: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
-	15, // 7: pollard.wire.StreamUpdate.leader_spans:type_name -> pollard.wire.LeaderSpan
+	16, // 7: pollard.wire.StreamUpdate.leader_spans:type_name -> pollard.wire.LeaderSpan
 	5,  // 8: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
 	2,  // 9: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	16, // 10: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
-	15, // 11: pollard.wire.ChainSnapshot.leader_spans:type_name -> pollard.wire.LeaderSpan
-	2,  // 12: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
-	2,  // 13: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
-	38, // 14: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
-	17, // 15: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
-	38, // 16: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
-	1,  // 17: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
-	21, // 18: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	31, // 19: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
-	29, // 20: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	33, // 21: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	32, // 22: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
-	28, // 23: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
-	2,  // 24: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
-	2,  // 25: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	30, // 26: pollard.wire.PeerHeartbeat.unreached_position:type_name -> pollard.wire.NodePosition
-	31, // 27: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
-	2,  // 28: pollard.wire.NodePosition.position:type_name -> pollard.wire.LogPosition
-	2,  // 29: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
-	2,  // 30: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 31: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	38, // 32: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	17, // 33: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 10: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
+	16, // 11: pollard.wire.ChainSnapshot.leader_spans:type_name -> pollard.wire.LeaderSpan
+	15, // 12: pollard.wire.ChainSnapshot.earlier_leaders:type_name -> pollard.wire.EarlierLeaders
+	2,  // 13: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
+	2,  // 14: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
+	39, // 15: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
+	18, // 16: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
+	39, // 17: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	1,  // 18: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
+	22, // 19: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
+	32, // 20: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	30, // 21: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
+	34, // 22: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	33, // 23: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	29, // 24: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
+	2,  // 25: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
+	2,  // 26: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
+	31, // 27: pollard.wire.PeerHeartbeat.unreached_position:type_name -> pollard.wire.NodePosition
+	32, // 28: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	2,  // 29: pollard.wire.NodePosition.position:type_name -> pollard.wire.LogPosition
+	2,  // 30: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
+	2,  // 31: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 32: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
+	39, // 33: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	18, // 34: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
@@ -3211,14 +3300,14 @@ func file_orderer_proto_init() {
 		return
 	}
 	file_chain_proto_init()
-	file_orderer_proto_msgTypes[27].OneofWrappers = []any{}
+	file_orderer_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
