@@ -1027,7 +1027,9 @@ components:
       additionalProperties: false
       properties:
         final:
-          description: True once the chain has recorded a later time. Until then the same request may give a greater height.
+          description: |-
+            True once the chain has recorded a later time. Until then the same request may give a greater height.
+             On a sealed cluster or a read-only copy, it stays false for a time from the last block on.
           title: final
           type: boolean
         generation:

@@ -26,6 +26,7 @@ These therefore remain, and each needs `--replaces-generation`:
 - **A later generation has run, and no source knows it.** The restored cluster lacks its payments, and with a chance of 1 in 2,000 at 64 shards gets its number.
 - **A sealed ledger is restored twice, first from elsewhere, while its location cannot be reached or written.** That location then looks exactly like one from which nobody has restored, and the same holds if it loses
   the restore's objects. The earlier restore warns of this if a source names that location. A copy with the original's name, such as the same path on another site, cannot be told from it, and needs no flag.
+  The earlier restore has since come to [refuse instead of warning](restore-sealed-ledger-twice.md).
 
 ## Options
 

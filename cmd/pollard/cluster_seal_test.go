@@ -36,7 +36,7 @@ func TestSealWaitsWhileItsUploadMakesProgress(t *testing.T) {
 			}, seal, 2*time.Minute)
 			actual := fmt.Sprint(err)
 			if err == nil {
-				actual = describeSeal(seal, status) + "."
+				actual = describeSeal(seal, status, "") + "."
 			}
 			if !strings.Contains(actual, test.expected) {
 				t.Errorf("%s: got %q, expected %q", name, actual, test.expected)

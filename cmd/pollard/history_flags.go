@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -22,8 +23,9 @@ import (
 const heightPollInterval = 250 * time.Millisecond
 
 var (
-	errBeforeGenesis = errors.New("the ledger had no balances then")
-	errFutureTime    = errors.New("has not passed")
+	errBeforeGenesis  = errors.New("the ledger had no balances then")
+	errFutureTime     = errors.New("has not passed")
+	errAfterLastBlock = errors.New("is after the last block of this sealed cluster or read-only copy")
 )
 
 // optionalHeightValue is a flag whose height is nil unless it is given.
@@ -117,6 +119,10 @@ func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Clien
 		return nil, fmt.Errorf("--until ends at %s, which %w, so the result would be incomplete: omit --until to include everything so far",
 			end.Format(time.RFC3339Nano), err)
 	}
+	if errors.Is(err, errAfterLastBlock) {
+		return nil, fmt.Errorf("--until ends at %s, which %w, so the result could be incomplete: ask the live cluster, or omit --until",
+			end.Format(time.RFC3339Nano), err)
+	}
 	if err == nil && height == 0 {
 		err = checkGenesisTime(command.Context(), ledger, end)
 	}
@@ -135,6 +141,9 @@ func waitForFinalHeight(ctx context.Context, ledger *client.Client, end time.Tim
 		return height, fmt.Errorf("%w at the ledger time %s", errFutureTime, now.Format(time.RFC3339))
 	}
 	for err == nil && !isFinal {
+		if status, statusErr := ledger.GetStatus(ctx); statusErr != nil || status.GetSealed() || status.GetReadOnly() {
+			return height, cmp.Or(statusErr, errAfterLastBlock)
+		}
 		time.Sleep(heightPollInterval)
 		height, isFinal, err = ledger.LookUpHeight(ctx, end)
 	}

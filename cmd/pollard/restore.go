@@ -2,12 +2,17 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/tools/restore"
@@ -23,17 +28,18 @@ machines. It has new certificates, prover keys and tokens, so it accepts no proc
 old cluster.
 
 A backup lacks the last blocks. Stop every node and orderer whose disk survives, and pass its data
-directory with --from-data-dir. The restore refuses to lose a block that it knows to be final, unless
-you pass --discard-above.
+directory with --from-data-dir. The restore refuses to lose a block that is or may be final, unless
+you pass --discard-above. From a copy or from disks, it also checks the old cluster's history location.
 
-Two clusters must never spend the same money, so a restore needs either the old cluster's seal, from
-'pollard cluster seal', or your assertion with --replaces-generation.` + locationHelp,
+Two clusters must never spend the same money, so a restore needs your assertion with
+--replaces-generation. Only a restore from the history location of a cluster that 'pollard cluster seal'
+has ended needs none: one from a 'pollard backup', a copy or disks does, even after a seal.` + locationHelp,
 		Args: cobra.NoArgs,
 	}
 	var height, discardHeight, generation, replacedGeneration decimalValue
 	local, flags := newUpFlags(nil).local, command.Flags()
 	local.BasePort = config.DefaultBasePort
-	location := flags.String("from", "", "the `location` of the backup")
+	source := flags.String("from", "", "the `location` of the backup")
 	sourcePaths := flags.StringArray("from-data-dir", nil, "the data `directory` of a stopped node or orderer, or the directory of a stopped local cluster; repeatable")
 	configDirectory := flags.String("from-config-dir", "", "the old cluster's `directory` or a node's config directory, if no other source has the genesis")
 	directory := flags.String("data-dir", "", "the `directory` of the new cluster")
@@ -43,8 +49,9 @@ Two clusters must never spend the same money, so a restore needs either the old 
 	command.MarkFlagsMutuallyExclusive("height", "discard-above")
 	command.MarkFlagsMutuallyExclusive("from", "from-config-dir")
 	isReadOnly := flags.Bool("read-only", false, "make a copy for drills and analytics, which takes no payments and leaves the location alone")
-	flags.Var(&replacedGeneration, "replaces-generation", "assert that the cluster of this generation ran last and will never run again; not needed after 'pollard cluster seal'")
+	flags.Var(&replacedGeneration, "replaces-generation", "assert that the cluster of this generation ran last and will never run again; not needed from the history location after 'pollard cluster seal'")
 	flags.Var(&generation, "generation", "the new cluster's generation; needed only for a write-protected location")
+	waivesLocationCheck := flags.Bool("waive-location-check", false, "restore from a copy or from disks although the old cluster's history location is empty or inaccessible")
 	timeout := defaultCommandTimeout
 	flags.Var((*durationValue)(&timeout), "timeout", "how long a request to the location may stall")
 	command.MarkFlagsMutuallyExclusive("read-only", "generation")
@@ -52,6 +59,7 @@ Two clusters must never spend the same money, so a restore needs either the old 
 	flags.Var(newIntegerValue(&local.NodeCount), "nodes", "the number of local nodes (default: one per replica)")
 	flags.Var(newIntegerValue(&local.ProverCount), "provers", "the number of local prover processes")
 	flags.Var(newIntegerValue(&local.BasePort), "base-port", "the first local port; 0 selects free ports")
+	flags.BoolVar(&local.UsesTLS, "tls", false, "serve the local cluster's API with TLS (default: as the old cluster did)")
 	refuseZeroFlags(command, "generation", "nodes", "timeout")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if flags.Changed("from-data-dir") {
@@ -59,12 +67,12 @@ Two clusters must never spend the same money, so a restore needs either the old 
 		}
 		return setRequiredFlags(command, arguments, "from", "data-dir")
 	}
-	for _, name := range []string{"nodes", "provers", "base-port"} {
+	for _, name := range []string{"nodes", "provers", "base-port", "tls"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options := restore.Options{
-			ConfigDirectory: *configDirectory, Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
+			ConfigDirectory: *configDirectory, Generation: block.Generation(generation), IsReadOnly: *isReadOnly, WaiveLocationCheck: *waivesLocationCheck,
 			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
 			OpenLocation: func(name string) (objectstore.Store, error) { return openObjects(command, name, timeout) },
 		}
@@ -79,15 +87,6 @@ Two clusters must never spend the same money, so a restore needs either the old 
 		if flags.Changed("replaces-generation") {
 			options.ReplacedGeneration = new(block.Generation(replacedGeneration))
 		}
-		local.NodeCount = cmp.Or(local.NodeCount, local.ReplicaCount)
-		if *topologyPath == "" {
-			options.Topology, err = config.NewLocalTopology(local)
-		} else {
-			options.Topology, err = config.LoadTopology(*topologyPath)
-		}
-		if err != nil {
-			return err
-		}
 		if options.Directories, err = survivors.Open(*sourcePaths, options.Warn); err != nil {
 			return err
 		}
@@ -96,13 +95,42 @@ Two clusters must never spend the same money, so a restore needs either the old 
 			return err
 		}
 		if flags.Changed("from") {
-			if options.Head, err = openBackup(command, *location, timeout); err != nil {
+			objects, err := options.OpenLocation(*source)
+			if err != nil {
 				return err
 			}
+			if options.Head, err = location.OpenForRestore(command.Context(), objects); err != nil {
+				return err
+			}
+		}
+		local.NodeCount = cmp.Or(local.NodeCount, local.ReplicaCount)
+		if !flags.Changed("tls") {
+			local.UsesTLS = hasTLSEndpoint(command.Context(), options)
+		}
+		if *topologyPath == "" {
+			options.Topology, err = config.NewLocalTopology(local)
+		} else {
+			options.Topology, err = config.LoadTopology(*topologyPath)
+		}
+		if err != nil {
+			return err
 		}
 		return datadir.RunLocked(*directory, func() error { return restoreCluster(command, *directory, options) })
 	}
 	rootCommand.AddCommand(command)
+}
+
+// hasTLSEndpoint reports whether a source records an API address with TLS.
+func hasTLSEndpoint(ctx context.Context, options restore.Options) bool {
+	endpoints := liveness.ListEndpoints(options.Directories.Config)
+	if options.Head != nil {
+		endpoints = append(endpoints, options.Head.Endpoints...)
+		// A backup by command has them only in the chain's configuration.
+		if recent, err := options.Head.ReadChainState(ctx, options.Head.ChainState); err == nil {
+			endpoints = append(endpoints, liveness.ListEndpoints(recent.Config)...)
+		}
+	}
+	return slices.ContainsFunc(endpoints, func(endpoint string) bool { return strings.HasPrefix(endpoint, "https://") })
 }
 
 func restoreCluster(command *cobra.Command, directory string, options restore.Options) error {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -194,7 +195,14 @@ func TestRestoreAfterTheLossOfThreeOrderersNeedsNoLocation(t *testing.T) {
 	l.destroyProcesses(t, "orderer-1", "orderer-2", "orderer-3")
 	l.GetProcess("node-1").Restart(t)
 	l.killAll(t)
-	l.replaceCluster(t, l.formatSourceFlags("orderer-4", "orderer-5", "node-1", "node-2", "node-3")...)
+	flags := l.formatSourceFlags("orderer-4", "orderer-5", "node-1", "node-2", "node-3")
+	// Two orderers cannot show that the blocks in flight were not final. The first height in the refusal keeps the most.
+	result, _ := l.runRestore(t, flags...)
+	if match := regexp.MustCompile(`--discard-above (\d+)`).FindStringSubmatch(result.Stderr); result.ExitCode != 0 {
+		result.RequireFailure(t, "three orderers would decide that")
+		flags = append(flags, "--discard-above", match[1])
+	}
+	l.replaceCluster(t, flags...)
 	l.requireEveryOutcome(t)
 	harness.RequireFinal(t, l.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 1})
 	l.RunCommand(t, "audit").RequireSuccess(t)

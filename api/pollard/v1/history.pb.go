@@ -877,6 +877,7 @@ type FindHeightResponse struct {
 	// It is 0 for a time before the first block.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// True once the chain has recorded a later time. Until then the same request may give a greater height.
+	// On a sealed cluster or a read-only copy, it stays false for a time from the last block on.
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// The cluster's generation, which changes with each restore.
 	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`

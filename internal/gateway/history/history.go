@@ -78,6 +78,9 @@ func (s *Service) FindHeight(ctx context.Context, request *pollardv1.FindHeightR
 	}
 	isFinal := s.ledger.Chain.View().GetNewestTime() > at
 	height, err := rpc.Await(ctx, func(done func(block.Height, error)) { s.ledger.Chain.FindHeight(at, done) })
+	if endHeight, hasEnded := s.ledger.Chain.View().GetEndHeight(); hasEnded && height >= endHeight {
+		isFinal = false // Ledger time goes on here, but the ledger's next block is in another cluster.
+	}
 	return &pollardv1.FindHeightResponse{Height: uint64(height), Final: isFinal, Generation: s.ledger.GetGeneration()}, err
 }
 

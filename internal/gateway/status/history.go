@@ -29,7 +29,7 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 	config := s.view.Config
 	history := config.GetHistory()
 	s.Generation, s.ReadOnly = uint32(s.view.Generation()), s.view.Generation() == block.ReadOnlyGeneration
-	s.Sealed = chain.IsSealed(config)
+	s.Sealed = chain.IsSealed(config) && !s.ReadOnly
 	s.ArchiveLocation, s.ArchivedHeight = config.GetArchiveLocation(), config.GetArchivedHeight()
 	byNode := map[string]*wire.StorageReport{}
 	for _, report := range reports {

@@ -158,10 +158,12 @@ func (h *Head) prepareNext(ctx context.Context, next *Manifest) (err error) {
 // of which outlives the iteration.
 func (h *Head) ReadBlocks(ctx context.Context, first, last block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
 	return func(yield func(*pollardv1.RawBlock, error) bool) {
+		var next block.Height // The chunks of an UnlistedTail may overlap.
 		for read := range h.readChunks(ctx, first, last) {
-			if !read.yieldBlocks(ctx, first, last, yield) {
+			if !read.yieldBlocks(ctx, max(first, next), last, yield) {
 				return
 			}
+			next = read.chunk.Last + 1
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -32,7 +33,9 @@ func newMetrics(s *Service) *metrics {
 		func(status Status, _ *wire.HistoryConfig) float64 { return convertBool(status.Err != nil) })
 	addGauge("fenced", "1 if the chain is sealed, or the location shows that this cluster must order no block.",
 		func(status Status, _ *wire.HistoryConfig) float64 {
-			return convertBool(chain.IsSealed(s.Chain.View().Config) || status.SuspensionCause != nil || status.fence.isFenced)
+			view := s.Chain.View()
+			isSealed := chain.IsSealed(view.Config) && view.Generation() != block.ReadOnlyGeneration
+			return convertBool(isSealed || status.SuspensionCause != nil || status.fence.isFenced)
 		})
 	addGauge("uploaded_height", "Height of the newest manifest that this node has seen.",
 		func(status Status, _ *wire.HistoryConfig) float64 { return float64(status.UploadedHeight) })

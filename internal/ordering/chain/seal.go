@@ -16,6 +16,15 @@ var ErrSealed = fmt.Errorf("%w: it is sealed, and orders no more blocks", ErrCon
 // IsSealed reports whether the chain has ended. Its height is then final, but its configuration can still change.
 func IsSealed(config *wire.Config) bool { return config.GetSeal() != nil }
 
+// GetEndHeight returns the last block of the ledger that a sealed chain or a read-only copy has. Another cluster orders the later ones.
+func (v *View) GetEndHeight() (height block.Height, hasEnded bool) {
+	// A copy that release 5 has restored is not sealed, and has later blocks of its own.
+	if generations := v.Config.GetGenerations(); v.Generation() == block.ReadOnlyGeneration {
+		return block.Height(generations[len(generations)-1].GetParentHeight()), true
+	}
+	return v.Height, IsSealed(v.Config)
+}
+
 // IsReplaced reports whether the cluster has found that a restored one has replaced it.
 func IsReplaced(config *wire.Config) bool {
 	return config.GetSeal().GetSuccessorGeneration() != 0 || config.GetHistory().GetIsFenced()

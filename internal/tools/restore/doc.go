@@ -22,9 +22,15 @@
 //   - A node answers at a recorded API address within 5 s, unsealed and with an ordering majority.
 //   - Before cluster version 5, a node answers a probe in the location within 6 s.
 //   - The sources are a copy or disks, and the old cluster's own location, which it tries for 10 s, knows a later
-//     generation or more final blocks.
+//     generation. Unless the operator waives that check, it also refuses if the location is empty or unreadable, or sealed
+//     and unwritable.
 //
-// Once the new data is durable, it creates the old generation's successor object (succession.go). Only one restore can do
+// # Loss
+//
+// After the replay, a writable restore gathers what the sources, the old nodes and the old locations know (evidence.go), in
+// which a failed read is never a height of 0. A pure function then refuses, or returns the loss to report (decision.go).
+//
+// Only then, and once the new data is durable, it creates the old generation's successor object (succession.go). Only one restore can do
 // that. A restore that fails earlier stops nothing, and one that fails in this step prints the generation with which to
 // repeat it.
 package restore

@@ -20,9 +20,11 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 			return err
 		}
 		if r.snapshot != nil {
-			r.continueHistory(r.Head.Number)
+			r.continueHistory(r.Head.GetIntactNumber())
 		}
 		r.startGeneration(block.ReadOnlyGeneration)
+		// A block of its own would expire holds and escrows that the ledger may have ended otherwise.
+		r.state.Config.Seal = new(wire.Seal)
 		return nil
 	}
 	claim, err := r.beginSuccession(ctx)
@@ -34,17 +36,12 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 	continuesLocation := claim.state == successionPending && r.Head.Owner != nil && r.Height >= r.Head.Height
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return claim.waitForSilence(groupContext) })
-	group.Go(func() error {
-		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil {
-			return err
-		}
-		return r.checkOldClusterStopped(groupContext)
-	})
+	group.Go(func() error { return r.rebuildData(groupContext, clusterDirectory, continuesLocation) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := r.checkRecordedLocations(ctx); err != nil {
-		return err
+	for _, warning := range claim.warnings {
+		r.Warn(warning)
 	}
 	if continuesLocation {
 		r.continueHistory(location.GetFirstManifestNumber(claim.generation))

@@ -7,10 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/pollard-pay/pollard/internal/history/liveness"
-	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
@@ -28,7 +25,7 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 		if s.predecessors, err = findPredecessors(ctx, r.Head, r.ReplacedGeneration); err != nil {
 			return nil, err
 		}
-		newest, used = slices.Max(s.predecessors), r.Head.LastGeneration
+		newest, used = max(slices.Max(s.predecessors), r.tail.Generation), max(r.Head.LastGeneration, r.tail.Generation)
 	}
 	for _, config := range r.sourceConfigs {
 		recorded := max((&chain.View{Config: config}).Generation(), block.Generation(config.GetSeal().GetSuccessorGeneration()))
@@ -69,7 +66,7 @@ func newStaleAssertionError(asserted, newest block.Generation) error {
 // getSourceGeneration returns the greatest generation whose data a source has.
 func (r *restorer) getSourceGeneration() (generation block.Generation) {
 	if r.Head != nil {
-		generation = r.Head.GetGeneration()
+		generation = max(r.Head.GetGeneration(), r.tail.Generation)
 	}
 	for _, config := range r.sourceConfigs {
 		generation = max(generation, (&chain.View{Config: config}).Generation())
@@ -90,6 +87,9 @@ func (r *restorer) checkSeal(newest block.Generation) error {
 		return errors.New("without --from, nothing shows that the old cluster has ended and that no other restore has replaced it")
 	case newest != r.Head.GetGeneration():
 		return fmt.Errorf("a restore has already replaced generation %d", r.Head.GetGeneration())
+	case r.Head.Owner == nil:
+		return fmt.Errorf("%s is a backup by command, which records no seal and cannot show that the old cluster has ended. "+
+			"If that cluster still pays, run 'pollard cluster seal' and back it up again", r.Head.Objects())
 	case r.Head.SealLocation == "":
 		return fmt.Errorf("%s has no seal, so the old cluster may still pay: if it runs and uploads there, end it with 'pollard cluster seal'", r.Head.Objects())
 	case r.Head.SealLocation != r.Head.Objects().String():
@@ -112,41 +112,4 @@ func chooseGeneration(requested, used block.Generation, shardCount int) (block.G
 	default:
 		return requested, nil
 	}
-}
-
-// checkOldClusterStopped returns an error if an unsealed cluster with an ordering majority answers at an address that a
-// source records, or a node that may have blocks which the restore would lose. After a seal, such a cluster is
-// one that was restored from elsewhere. It follows rebuildData.
-func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
-	var endpoints []string
-	for _, config := range append(slices.Clip(r.sourceConfigs), r.state.Config) {
-		endpoints = append(endpoints, liveness.ListEndpoints(config)...)
-	}
-	if r.Head != nil {
-		endpoints = append(endpoints, r.Head.Endpoints...)
-		// The nodes may have moved after the restored height.
-		if recent, err := r.Head.ReadChainState(ctx, r.Head.ChainState); err == nil {
-			endpoints = append(endpoints, liveness.ListEndpoints(recent.Config)...)
-		} else if !errors.Is(err, location.ErrDamaged) {
-			return err
-		}
-	}
-	askNodes := r.AskNodes
-	if askNodes == nil {
-		askNodes = liveness.AskNodes
-	}
-	answers := askNodes(ctx, endpoints, r.state.ChainID.String())
-	var live []string
-	for _, answer := range answers {
-		if answer.IsWritable {
-			live = append(live, answer.Endpoint)
-		}
-	}
-	if len(live) > 0 {
-		return fmt.Errorf("a live cluster of this ledger answers at %s: %s", strings.Join(live, ", "), liveClusterAdvice)
-	}
-	if r.claim.isSealed {
-		return context.Cause(ctx) // The location has the chain's last block.
-	}
-	return errors.Join(r.checkNoNodeIsAhead(answers), context.Cause(ctx))
 }

@@ -67,6 +67,7 @@ func TestWritableRestoreNeedsTheSealOrTheAssertion(t *testing.T) {
 		"no seal":                   {unsealed, Options{}, 0, "has no seal, so the old cluster may still pay"},
 		"only a new generation":     {unsealed, Options{Generation: 9}, 0, "pass --replaces-generation 3"},
 		"backup by command":         {newLocation(t, nil), Options{}, 0, "pass --replaces-generation 0"},
+		"backup after a seal":       {newLocation(t, nil), Options{}, 0, "is a backup by command, which records no seal"},
 		"assertion":                 {unsealed, assert(3), 0, "predecessors [3], 0 warnings"},
 		"earlier assertion":         {sealed, assert(2), 0, "has since created generation 3"},
 		"later assertion":           {unsealed, assert(9), 0, "predecessors [3 9], 1 warnings"},
@@ -108,7 +109,7 @@ func TestRestoreNamesEachLocationThatWillNotLearnOfIt(t *testing.T) {
 	t.Parallel()
 	sealed := newUploadedLocation(t, 0, "memory")
 	for name, isWarned := range map[string]bool{"memory": false, "copy": true} {
-		_, warnings, err := restoreConfig(t, sealed.Copy(name), Options{})
+		_, warnings, err := restoreConfig(t, sealed.Copy(name), Options{WaiveLocationCheck: true})
 		if err != nil || strings.Contains(fmt.Sprint(warnings), "location memory does not learn") != isWarned {
 			t.Errorf("a restore from %s has the warnings %q and the error %v", name, warnings, err)
 		}

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,18 +21,15 @@ import (
 // recordedLocationTimeout limits the reads of one such location, and its writes. Its outage may be the reason for the restore.
 const recordedLocationTimeout = 10 * time.Second
 
-// recordedLocation is the result of reading one such location.
+// recordedLocation is a sealed location that is no source.
 type recordedLocation struct {
+	name string
 	head *location.Head
-	// predecessors get a successor object if the location is sealed.
+	// predecessors get a successor object.
 	predecessors []block.Generation
-	// successionErr is why predecessors is empty.
-	successionErr error
-	// finalHeight is the greatest height that the generation of head is known to have reached.
-	finalHeight block.Height
 }
 
-// listRecordedLocations follows rebuildData.
+// listRecordedLocations follows the replay.
 func (r *restorer) listRecordedLocations() []string {
 	names := []string{r.state.Config.GetHistory().GetLocation()}
 	for _, config := range r.sourceConfigs {
@@ -43,96 +41,110 @@ func (r *restorer) listRecordedLocations() []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return name == "" })
 }
 
-// checkRecordedLocations returns an error if one of them forbids the restore, and sets claim.sealedLocations. It follows rebuildData.
-func (r *restorer) checkRecordedLocations(ctx context.Context) error {
+// readRecordedLocations returns those that are not the source, and sets claim.sealedLocations.
+func (r *restorer) readRecordedLocations(ctx context.Context) (locations []witness) {
 	for _, name := range r.listRecordedLocations() {
 		if r.Head != nil && name == r.Head.Objects().String() {
 			if r.claim.state == successionUnrecorded {
-				r.warnOfUninformedLocation(name, errors.New("it is write-protected"))
+				r.claim.addUninformedLocation(name, errors.New("it is write-protected"))
 			}
 			continue
 		}
-		recorded, err := r.readRecordedLocation(ctx, name)
-		if err != nil {
-			r.warnOfUninformedLocation(name, err)
-			continue
+		found := witness{name: name, isSuperseded: r.isSuperseded(name)}
+		found.cause = r.readRecordedLocation(ctx, &found)
+		if found.cause == nil {
+			found.reading = readingKnown
 		}
-		if newest := slices.Max(append(recorded.predecessors, recorded.head.GetGeneration())); newest > r.claim.replaced {
-			return fmt.Errorf("according to the old cluster's location %s, %w", name, newStaleAssertionError(r.claim.replaced, newest))
+		isClaimed := slices.ContainsFunc(r.claim.sealedLocations, func(sealed *recordedLocation) bool { return sealed.name == name })
+		if !isClaimed {
+			r.claim.addUninformedLocation(name, cmp.Or(found.cause, errors.New("it has no seal, and is not the source")))
 		}
-		if err := r.checkLocationNotAhead(recorded); err != nil {
-			return err
-		}
-		if recorded.successionErr != nil {
-			r.warnOfUninformedLocation(name, recorded.successionErr)
-			continue
-		}
-		isNamedBySeal := func(config *wire.Config) bool { return config.GetSeal().GetLocation() == name }
-		// The location may get the manifest with the seal only after this restore.
-		if recorded.head.SealLocation != "" || slices.ContainsFunc(r.sourceConfigs, isNamedBySeal) || r.Head != nil && r.Head.SealLocation == name {
-			r.claim.sealedLocations = append(r.claim.sealedLocations, recorded)
-		} else {
-			r.warnOfUninformedLocation(name, errors.New("it has no seal, and is not the source"))
-		}
+		locations = append(locations, found)
 	}
-	return context.Cause(ctx)
+	return locations
 }
 
-func (r *restorer) readRecordedLocation(ctx context.Context, name string) (*recordedLocation, error) {
+// isSuperseded reports whether the cluster has uploaded to Head after every configuration that names the location name.
+func (r *restorer) isSuperseded(name string) bool {
+	if r.Head == nil || r.Head.Owner == nil || r.Head.IsCopy() || r.isNamedBySeal(name) {
+		return false
+	}
+	return !slices.ContainsFunc(append(slices.Clip(r.sourceConfigs), r.state.Config), func(config *wire.Config) bool {
+		return config.GetHistory().GetLocation() == name && config.GetVersion() >= r.Head.Settings.ConfigVersion
+	})
+}
+
+func (r *restorer) isNamedBySeal(name string) bool {
+	return r.Head != nil && r.Head.SealLocation == name ||
+		slices.ContainsFunc(r.sourceConfigs, func(config *wire.Config) bool { return config.GetSeal().GetLocation() == name })
+}
+
+// readRecordedLocation fills found with what it can read, also if it returns an error.
+func (r *restorer) readRecordedLocation(ctx context.Context, found *witness) error {
 	if r.OpenLocation == nil {
-		return nil, errors.New("the restore accesses only its sources")
+		return errors.New("the restore accesses only its sources")
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordedLocationTimeout)
 	defer cancel()
-	objects, err := r.OpenLocation(name)
+	objects, err := r.OpenLocation(found.name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	head, err := location.Open(ctx, objects)
+	head, err := location.OpenForRestore(ctx, objects)
+	if err == nil && head.ChainID != r.state.ChainID.String() {
+		err = fmt.Errorf("it %w of this ledger, but one of chain %s", location.ErrNoBackup, head.ChainID)
+	}
+	if errors.Is(err, location.ErrNoBackup) {
+		found.reading = readingAbsent
+	}
 	if err != nil {
-		return nil, err
-	}
-	if head.ChainID != r.state.ChainID.String() {
-		return nil, fmt.Errorf("it holds chain %s", head.ChainID)
+		return err
 	}
 	// Each of the further reads can fail by itself, and what the others have shown still holds.
-	recorded := &recordedLocation{head: head, finalHeight: findListedFinalHeight(ctx, head)}
-	recorded.predecessors, recorded.successionErr = findPredecessors(ctx, head, &r.claim.replaced)
-	notedHeight, err := head.ReadBacklog(ctx, head.GetGeneration())
-	if err != nil {
-		r.Warn(fmt.Sprintf("The old cluster's location %s may know of final blocks above height %d, which this restore would lose (%v).", name, recorded.finalHeight, err))
+	listedHeight, listedErr := findListedFinalHeight(ctx, head)
+	predecessors, successionErr := findPredecessors(ctx, head, &r.claim.replaced)
+	notedHeight, backlogErr := head.ReadBacklog(ctx, head.GetGeneration())
+	tail, tailErr := head.FindUnlistedTail(ctx, nil)
+	found.generation, found.finalHeight = max(head.GetGeneration(), tail.Generation), max(listedHeight, notedHeight)
+	if tail.FinalHeight > head.Height {
+		found.finalHeight = max(found.finalHeight, tail.FinalHeight)
 	}
-	recorded.finalHeight = max(recorded.finalHeight, notedHeight)
-	return recorded, nil
+	found.lastGeneration = slices.Max(append(predecessors, found.generation))
+	readErr := cmp.Or(successionErr, listedErr, backlogErr, tailErr)
+	// The location may get the manifest with the seal only after this restore.
+	switch isSealed := head.SealLocation != "" || r.isNamedBySeal(found.name); {
+	case !isSealed && head.IsDamaged:
+		return errors.New("its newest manifest is damaged, and may have a seal")
+	case !isSealed || successionErr != nil:
+		return readErr
+	}
+	if err := location.CheckConditionalWrites(ctx, objects); err != nil {
+		return err
+	}
+	r.claim.sealedLocations = append(r.claim.sealedLocations, &recordedLocation{name: found.name, head: head, predecessors: predecessors})
+	return readErr
 }
 
 // findListedFinalHeight returns the greatest height that head shows its generation to have reached. A manifest that a restore
 // has written may list blocks whose loss the operator has already accepted. One that `pollard backup` has written has no
 // uploader either, but ends in a block of its own generation.
-func findListedFinalHeight(ctx context.Context, head *location.Head) block.Height {
+func findListedFinalHeight(ctx context.Context, head *location.Head) (block.Height, error) {
 	restoredHeight, isRestored := head.Restores[head.GetGeneration()]
 	if !isRestored || head.Uploader != "" || head.Height <= restoredHeight {
-		return max(head.Height, restoredHeight)
+		return max(head.Height, restoredHeight), nil
 	}
-	for raw, readErr := range head.ReadBlocks(ctx, head.Height, head.Height) {
-		if entry, err := block.DecodeEntry(raw.GetEntry()); readErr == nil && err == nil && entry.Header.Epoch.Generation() == head.GetGeneration() {
-			return head.Height
+	for raw, err := range head.ReadBlocks(ctx, head.Height, head.Height) {
+		if err != nil {
+			return restoredHeight, err
+		}
+		if entry, err := block.DecodeEntry(raw.GetEntry()); err == nil && entry.Header.Epoch.Generation() == head.GetGeneration() {
+			return head.Height, nil
 		}
 	}
-	return restoredHeight
+	return restoredHeight, nil
 }
 
-// checkLocationNotAhead refuses the loss of blocks that only a recorded location knows of. An earlier generation's manifest
-// may list blocks whose loss the operator has already accepted.
-func (r *restorer) checkLocationNotAhead(recorded *recordedLocation) error {
-	if r.Height >= min(r.heightLimit, recorded.finalHeight) || recorded.head.GetGeneration() < r.getSourceGeneration() {
-		return nil
-	}
-	return fmt.Errorf("the sources end at height %d, but the old cluster's location %s knows of final blocks up to height %d: pass it with --from. "+
-		"Otherwise --discard-above %[1]d accepts their loss", r.Height, recorded.head.Objects(), recorded.finalHeight)
-}
-
-// claimSealedLocations creates the successor objects of claim.sealedLocations. It fails only if another restore was first.
+// claimSealedLocations creates the successor objects of claim.sealedLocations.
 func (r *restorer) claimSealedLocations(ctx context.Context) error {
 	for _, sealed := range r.claim.sealedLocations {
 		objects := sealed.head.Objects()
@@ -143,14 +155,20 @@ func (r *restorer) claimSealedLocations(ctx context.Context) error {
 			return newLostRaceError(objects)
 		}
 		r.claim.hasWrittenSealedLocation = true
-		if err != nil {
-			r.warnOfUninformedLocation(objects.String(), err)
+		if err != nil && !r.WaiveLocationCheck {
+			return newUncheckedLocationError(objects.String(), err)
+		} else if err != nil {
+			r.Warn(describeUninformedLocation(objects.String(), err))
 		}
 	}
 	return context.Cause(ctx)
 }
 
-func (r *restorer) warnOfUninformedLocation(name string, cause error) {
-	r.Warn(fmt.Sprintf("The old cluster's location %s does not learn of this restore (%v). Do not restore from it "+
-		"unless 'pollard cluster set-history' has given it to the new cluster.", name, cause))
+func (s *succession) addUninformedLocation(name string, cause error) {
+	s.warnings = append(s.warnings, describeUninformedLocation(name, cause))
+}
+
+func describeUninformedLocation(name string, cause error) string {
+	return fmt.Sprintf("The old cluster's location %s does not learn of this restore (%v). Do not restore from it "+
+		"unless 'pollard cluster set-history' has given it to the new cluster.", name, cause)
 }

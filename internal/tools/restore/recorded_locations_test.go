@@ -75,6 +75,19 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 		_, err = head.RecordBacklog(t.Context(), 0, 70)
 		requireNoError(t, err)
 	}
+	failSuccessorWrite := func(objects *objectstoretest.Memory) {
+		objects.Hook = func(operation objectstoretest.Operation, name string) error {
+			if operation == objectstoretest.BeforeWrite && name == location.FormatSuccessorName(0) {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		}
+	}
+	removeObjects := func(objects *objectstoretest.Memory) {
+		for _, name := range objects.ListNames("") {
+			objects.DeleteObject(name)
+		}
+	}
 	removeSeal := amendManifest(func(next *location.Manifest) { next.SealLocation = "" })
 	keepLocation := func(*objectstoretest.Memory) {}
 	sealed := newUploadedLocation(t, 0, "memory")
@@ -93,11 +106,17 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 		"unsealed":                           {removeSeal, true, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
 		"already restored":                   {writeSuccessor, false, NewestHeight, "pass --replaces-generation 7", 7},
 		"concurrent restore":                 {loseRace, false, NewestHeight, "another restore has replaced the old cluster in memory", 7},
-		"write-protected":                    {failWrites(os.ErrPermission), false, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
+		"write-protected":                    {failWrites(os.ErrPermission), false, NewestHeight, "--waive-location-check", 0},
+		"write-protected, waived":            {failWrites(os.ErrPermission), false, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
+		"failed write of the successor":      {failSuccessorWrite, false, NewestHeight, "--waive-location-check", 0},
+		"unmounted":                          {removeObjects, false, NewestHeight, "holds no backup", 0},
+		"unmounted, seal unknown":            {removeObjects, true, DiscardAboveHeight, "--waive-location-check", 0},
+		"unmounted, waived":                  {removeObjects, true, NewestHeight, "<nil> [memory may know of final blocks above height 50", 0},
+		"later blocks, waived":               {addBlocks, true, NewestHeight, "final blocks up to height 60", 0},
 		"later blocks":                       {addBlocks, true, NewestHeight, "final blocks up to height 60", 0},
 		"backlog":                            {recordBacklog, true, NewestHeight, "final blocks up to height 70", 0},
 		"restored, no upload":                {recordRestore(60), true, NewestHeight, "final blocks up to height 60", 0},
-		"restored with a loss":               {recordRestore(50), true, NewestHeight, "<nil>", 9},
+		"restored with a loss, waived":       {recordRestore(50), true, NewestHeight, "<nil>", 9},
 		"restored with a loss, then backlog": {func(objects *objectstoretest.Memory) { recordRestore(50)(objects); recordBacklog(objects) }, true, NewestHeight, "final blocks up to height 70", 0},
 		"later blocks, backlog listing fails": {func(objects *objectstoretest.Memory) {
 			addBlocks(objects)
@@ -108,7 +127,7 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 				return nil
 			}
 		}, true, NewestHeight, "final blocks up to height 60", 0},
-		"accepted loss": {addBlocks, true, DiscardAboveHeight, "<nil>", 9},
+		"accepted loss": {addBlocks, true, DiscardAboveHeight, "<nil> [The final blocks from height 51 to at least 60 are not restored. unrestored.json lists 0 of their operations, and 10 blocks", 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -117,7 +136,7 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 			var warnings []string
 			options := Options{
 				ReplacedGeneration: new(block.Generation), Generation: 9, Height: 50, HeightRule: test.heightRule, Topology: topology, Progress: ignoreProgress,
-				OpenLocation: func(string) (objectstore.Store, error) { return original, nil },
+				OpenLocation: func(string) (objectstore.Store, error) { return original, nil }, WaiveLocationCheck: strings.HasSuffix(name, "waived"),
 			}
 			if test.isCopyUnsealed {
 				removeSeal(copied)
@@ -164,8 +183,8 @@ func TestOnlyAnEarlierGenerationsBlocksCountAsAnAcceptedLoss(t *testing.T) {
 		head, err := location.Open(t.Context(), newUploadedLocation(t, generation, ""))
 		requireNoError(t, err)
 		head.Uploader, head.Restores = "", map[block.Generation]block.Height{generation: 40}
-		if actual := findListedFinalHeight(t.Context(), head); actual != expected {
-			t.Errorf("generation %d has reached height %d, expected %d", generation, actual, expected)
+		if actual, err := findListedFinalHeight(t.Context(), head); actual != expected || err != nil {
+			t.Errorf("generation %d has reached height %d with error %v, expected %d", generation, actual, err, expected)
 		}
 	}
 }

@@ -54,11 +54,13 @@ type Options struct {
 	Generation block.Generation
 	// IsReadOnly makes a copy that accepts no operation, and writes nothing to the location.
 	IsReadOnly bool
-	Topology   *config.Topology
-	Progress   backup.ProgressFunc
+	// WaiveLocationCheck allows the restore although a location of the old cluster cannot be read or, if sealed, written.
+	WaiveLocationCheck bool
+	Topology           *config.Topology
+	Progress           backup.ProgressFunc
 	// AskNodes, if not nil, replaces liveness.AskNodes.
 	AskNodes func(ctx context.Context, endpoints []string, chainID string) []liveness.Answer
-	// OpenLocation opens a location that a source records for the old cluster. If it is nil, none of them is accessed.
+	// OpenLocation opens a location that a source records for the old cluster. If it is nil, none of them can be read.
 	OpenLocation func(name string) (objectstore.Store, error)
 	// Warn is called by one goroutine at a time.
 	Warn func(string)
@@ -80,6 +82,10 @@ type restorer struct {
 	// snapshot is nil if the restore starts from the genesis. coldParentHash precedes its height.
 	snapshot       *wire.HistorySnapshot
 	coldParentHash block.Hash
+	// tail has Head with the chunks that its manifest does not list. It is the zero value without Head.
+	tail location.UnlistedTail
+	// coldDamage is nil unless the restore has passed over a snapshot because the location lacks blocks below it.
+	coldDamage *coldDamage
 	// sourceConfigs has the newest configuration of each source other than Head.
 	sourceConfigs []*wire.Config
 	// claim is nil for a read-only copy.
@@ -144,7 +150,8 @@ func (r *restorer) rebuildData(ctx context.Context, clusterDirectory string, may
 		}
 	}
 	history, err := survivors.NewHistory(ctx, survivors.HistoryOptions{
-		Directories: r.Directories, Head: r.Head, Base: &r.state.View, IndexPath: filepath.Join(r.workDirectory, indexDirectoryName), Warn: r.Warn,
+		Directories: r.Directories, Head: r.tail.Head, ChunkHeight: r.tail.FinalHeight, Base: &r.state.View,
+		IndexPath: filepath.Join(r.workDirectory, indexDirectoryName), Warn: r.Warn,
 	})
 	if err != nil {
 		return err

@@ -19,8 +19,7 @@ func (r *restorer) installNewestSnapshot(ctx context.Context) error {
 		snapshot, err := r.Head.ReadSnapshot(ctx, name)
 		// An incomplete snapshot may lack the orderers' state.
 		if err == nil && snapshot.GetChainState() != "" && location.GetEndHeight(snapshot) <= uint64(r.Height) {
-			if err = r.installSnapshot(ctx, snapshot); err == nil {
-				r.snapshot = snapshot
+			if err = r.installSnapshot(ctx, snapshot); r.snapshot != nil {
 				return nil
 			}
 		}
@@ -36,16 +35,20 @@ func (r *restorer) installNewestSnapshot(ctx context.Context) error {
 	return nil
 }
 
+// installSnapshot sets r.snapshot, unless it fails or the location lacks blocks that snapshot would make cold.
 func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySnapshot) error {
 	chainState, err := r.Head.ReadChainState(ctx, snapshot.GetChainState())
 	if err != nil {
+		return err
+	}
+	if isIntact, err := r.checkColdBlocks(ctx, snapshot, chainState.Config); !isIntact {
 		return err
 	}
 	err = r.runForShards(ctx, func(shard block.ShardID) error {
 		return store.InstallSnapshot(ctx, r.newStoreOptions(shard), snapshot.GetShards()[shard])
 	})
 	if err == nil {
-		r.state = chainState
+		r.state, r.snapshot = chainState, snapshot
 	}
 	return err
 }

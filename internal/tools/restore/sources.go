@@ -38,6 +38,9 @@ func (r *restorer) openSources(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.findUnlistedTail(ctx); err != nil {
+		return err
+	}
 	if config := r.Directories.Config; config != nil {
 		r.sourceConfigs = append(r.sourceConfigs, config)
 		if r.Head == nil || config.GetVersion() > r.settings.ConfigVersion {
@@ -45,6 +48,21 @@ func (r *restorer) openSources(ctx context.Context) (err error) {
 		}
 	}
 	return r.Directories.CheckChain(chain.ComputeChainID(r.genesis), sourceName)
+}
+
+// findUnlistedTail sets tail. The new cluster uploads those blocks again, like the ones that only data directories have.
+func (r *restorer) findUnlistedTail(ctx context.Context) (err error) {
+	if r.Head == nil {
+		return nil
+	}
+	if r.Head.IsDamaged {
+		r.Warn(fmt.Sprintf("The last %d manifests of %s are damaged. Taking the blocks above height %d from its chunks", r.Head.DamagedCount, r.Head.Objects(), r.Head.Height))
+	}
+	r.tail = location.UnlistedTail{Head: r.Head}
+	if r.HeightRule != ExactHeight || r.heightLimit > r.Head.Height {
+		r.tail, err = r.Head.FindUnlistedTail(ctx, location.ListSubstitutions(r.Directories.Config))
+	}
+	return err
 }
 
 func (r *restorer) noteCallers(decoded *location.DecodedBlock) {

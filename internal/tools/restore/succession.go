@@ -17,6 +17,8 @@ const (
 	// uploadSilence is the time within which a cluster that still pays uploads a block.
 	uploadSilence     = 2 * time.Second
 	liveClusterAdvice = "seal that cluster with 'pollard cluster seal' or stop all its processes, or pass --read-only for a copy that takes no payments"
+	unrecordedAdvice  = "pass --replaces-generation, and --generation with a number that no restore of this ledger has had. " +
+		"The location then cannot refuse a second restore, so never restore from it again"
 	// The attempts to hand the location over span 15 s. After an interruption, they continue for handOverGracePeriod.
 	maxHandOverAttempts = 6
 	handOverGracePeriod = 10 * time.Second
@@ -50,6 +52,8 @@ type succession struct {
 	// sealedLocations are no sources, and get only successor objects. hasWrittenSealedLocation means that one may name generation.
 	sealedLocations          []*recordedLocation
 	hasWrittenSealedLocation bool
+	// warnings are printed unless the restore is refused.
+	warnings []string
 }
 
 // checkWritable decides whether the location will record the succession, and probes an owner of cluster version 4.
@@ -67,7 +71,7 @@ func (s *succession) checkWritable(ctx context.Context, isGenerationExplicit boo
 		warn(fmt.Sprintf("The location does not record generation %d, so it cannot refuse another restore or stop the old cluster: %v", s.generation, err))
 		return nil
 	case objectstore.IsWriteProtected(err):
-		return fmt.Errorf("%w; for a location that cannot be written, pass --replaces-generation, and --generation with a number that no restore of this ledger has had", err)
+		return fmt.Errorf("%w; for a location that cannot be written, %s", err, unrecordedAdvice)
 	case err != nil:
 		return s.explainWriteError(err)
 	}
@@ -95,8 +99,7 @@ func (s *succession) explainWriteError(err error) error {
 	case errors.Is(err, location.ErrConflict):
 		return s.newLiveError()
 	case objectstore.IsFull(err):
-		return fmt.Errorf("%w; a restore writes a few small objects there, which record its generation: free some space, "+
-			"or pass --replaces-generation, and --generation with a number that no restore of this ledger has had", err)
+		return fmt.Errorf("%w; a restore writes a few small objects there, which record its generation: free some space, or %s", err, unrecordedAdvice)
 	default:
 		return err
 	}

@@ -85,6 +85,9 @@ func Open(paths []string, warn func(string)) (_ *Directories, err error) {
 	return d, nil
 }
 
+// IsEmpty reports whether there is no data directory.
+func (d *Directories) IsEmpty() bool { return len(d.members) == 0 }
+
 // Close releases the locks.
 func (d *Directories) Close() {
 	for _, member := range d.members {

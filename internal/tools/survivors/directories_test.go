@@ -123,7 +123,8 @@ func TestRestoreWithoutALocationWarnsOfTheOneThatItBypasses(t *testing.T) {
 	r := newRemains(t)
 	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
 	r.saveConfig("node-1", func(saved *wire.Config) { saved.History = &wire.HistoryConfig{Location: "s3://ledger"} })
-	result := r.restoreNewest("node-1")
+	r.restoreNewest("node-1").requireFailure(t, "s3://ledger cannot be checked", "--waive-location-check")
+	result := r.runRestore(restore.Options{HeightRule: restore.NewestHeight, WaiveLocationCheck: true}, "node-1")
 	result.requireChain(t, r.chain.Blocks)
 	if !strings.Contains(result.warnings, "s3://ledger does not learn of this restore") {
 		t.Errorf("the warnings are %q, expected one about the old location", result.warnings)

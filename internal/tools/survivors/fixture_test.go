@@ -215,9 +215,10 @@ type outcome struct {
 	cluster  *config.Cluster
 	// records are those of the new cluster's orderers.
 	records []*wire.ChainRecord
-	// unrestored and missingHeights are from restore.UnrestoredFile.
-	unrestored     []*pollardv1.TransferEvent
-	missingHeights []int
+	// unrestored, missingHeights and uncheckedSources are from restore.UnrestoredFile.
+	unrestored       []*pollardv1.TransferEvent
+	missingHeights   []int
+	uncheckedSources []string
 }
 
 // runRestore restores from the location and from the data directories of names. An absolute path stands for itself.
@@ -238,7 +239,7 @@ func (r *remains) runRestore(options restore.Options, names ...string) (result o
 	defer options.Directories.Close()
 	if r.objects != nil {
 		var err error
-		options.Head, err = location.Open(r.Context(), r.objects.Copy("memory"))
+		options.Head, err = location.OpenForRestore(r.Context(), r.objects.Copy("memory"))
 		requireNoError(r, err)
 	}
 	directory := r.TempDir()
@@ -271,12 +272,14 @@ func (o *outcome) readUnrestored(t testing.TB, path string) {
 		return
 	}
 	var file struct {
-		Operations    []json.RawMessage
-		MissingBlocks []struct {
+		UncheckedSources []string
+		Operations       []json.RawMessage
+		MissingBlocks    []struct {
 			FirstHeight, LastHeight int `json:",string"`
 		}
 	}
 	requireNoError(t, errors.Join(err, json.Unmarshal(content, &file)))
+	o.uncheckedSources = file.UncheckedSources
 	for _, encoded := range file.Operations {
 		event := new(pollardv1.TransferEvent)
 		requireNoError(t, protojson.Unmarshal(encoded, event))

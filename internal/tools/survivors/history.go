@@ -24,6 +24,8 @@ type HistoryOptions struct {
 	Directories *Directories
 	// Head is nil without a location.
 	Head *location.Head
+	// ChunkHeight is the greatest height that the location has a chunk of, which may follow a gap above Head.
+	ChunkHeight block.Height
 	// Base is the view from which the caller replays: that of a snapshot or of the genesis.
 	Base *chain.View
 	// IndexPath is a new temporary directory. It takes about 1 KB for each block above Base.
@@ -39,11 +41,18 @@ type History struct {
 	CompleteHeight block.Height
 	// Final is the greatest height that a source knows. Invariant: Final.Height >= CompleteHeight.
 	Final FinalHeight
+	// Unconfirmed, unless its Height is 0, is the first block that only the uncommitted end of a minority's raft log has. A later leader
+	// may have replaced it and those after it in that log. Final counts them, since they may also have been committed.
+	Unconfirmed FinalHeight
+	// IsSealed means that the location has the last block of the newest generation that any source has data of.
+	IsSealed bool
 
 	index  index
 	stores []*store.Salvager
 	// lastRecordHeight is the greatest height of which the location or the index has a record.
 	lastRecordHeight block.Height
+	// lastUnconfirmedHeight ends the range that starts at Unconfirmed.
+	lastUnconfirmedHeight block.Height
 	// isTailKnown means that no block above Final.Height can be final, and that the index has every record up to it.
 	isTailKnown bool
 	// points has the chain hashes that sources know without a record: those of Base, of Head and of each node's last view.
@@ -72,6 +81,7 @@ func NewHistory(ctx context.Context, options HistoryOptions) (_ *History, err er
 	if err := h.checkGeneration(ctx); err != nil {
 		return nil, err
 	}
+	h.IsSealed = h.Head != nil && h.Head.SealLocation != "" && (&chain.View{Config: h.Directories.Config}).Generation() <= h.Head.GetGeneration()
 	if err := h.collectPoints(); err != nil {
 		return nil, err
 	}
@@ -180,6 +190,16 @@ func (h *History) indexUncommittedRecords(context.Context) error {
 			break
 		}
 	}
+	if h.IsSealed {
+		records = records[:confirmedCount]
+	}
+	if member := h.Directories.members[newestIndex]; confirmedCount < len(records) && !h.Directories.hasMajorityAt(0) {
+		// The location decides its own heights: it has either confirmed or contradicted a log that reaches its last one.
+		if first := member.log.CommittedView.Height + block.Height(confirmedCount) + 1; first > h.uploaded.Height {
+			h.Unconfirmed = FinalHeight{first, member.path}
+			h.lastUnconfirmedHeight = member.log.CommittedView.Height + block.Height(len(records))
+		}
+	}
 	for _, record := range records {
 		if err := h.index.addRecord(record, uint32(newestIndex)); err != nil {
 			return err
@@ -196,7 +216,7 @@ const (
 	verdictContradicted
 )
 
-// judgeRecord compares candidate with the final blocks at its height and the next one.
+// judgeRecord compares candidate with the final blocks at its height and the next one, or else with its shard's bodies.
 func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
 	height := candidate.entry.Height
 	final, err := h.index.findRecord(height)
@@ -207,8 +227,10 @@ func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
 	switch point, hasPoint := h.points[height]; {
 	case hasPoint:
 		isEqual = candidate.entry.ChainHash == point.hash
-	case final == nil:
+	case err != nil:
 		return verdictUnknown, err
+	case final == nil:
+		return h.judgeByBodies(&candidate.entry.Header)
 	case final.entry.Height == height:
 		isEqual = final.entry.ChainHash == candidate.entry.ChainHash
 	default:
@@ -218,6 +240,17 @@ func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
 		return verdictConfirmed, err
 	}
 	return verdictContradicted, err
+}
+
+// judgeByBodies contradicts header if a later epoch has a body of its number. That epoch's leader had the chain's grant, which
+// excludes every block that the leader does not continue.
+func (h *History) judgeByBodies(header *block.Header) (verdict, error) {
+	for body, err := range h.index.scanBodies(header.Shard, header.Number, header.Number+1) {
+		if err != nil || body.Epoch > header.Epoch {
+			return verdictContradicted, err
+		}
+	}
+	return verdictUnknown, nil
 }
 
 // measureChain sets CompleteHeight, Final, lastRecordHeight and isTailKnown.
@@ -255,7 +288,7 @@ func (h *History) measureChain(ctx context.Context) error {
 	if err := h.raiseFinalHeightByLocation(ctx); err != nil {
 		return err
 	}
-	h.isTailKnown = contiguousHeight == h.Final.Height && h.Directories.hasMajorityAt(h.Final.Height)
+	h.isTailKnown = contiguousHeight == h.Final.Height && (h.IsSealed || h.Directories.hasMajorityAt(h.Final.Height))
 	return nil
 }
 
@@ -268,6 +301,7 @@ func (h *History) raiseFinalHeightByLocation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	height = max(height, h.ChunkHeight)
 	generation, view := h.Head.GetGeneration(), &chain.View{Config: h.Directories.Config}
 	switch {
 	case view.Config == nil || view.SharesHeight(generation, height):

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
 	"github.com/pollard-pay/pollard/internal/tools/restore"
@@ -55,7 +56,8 @@ func TestFinalBlocksOverruleAReplacedLog(t *testing.T) {
 	r.writeLocation(10)
 	r.writeOrderer("orderer-1", 2, fork.Blocks, 26)
 	r.writeNode("node-1", allShards, r.chain.Blocks[:34], fork.Blocks[30:])
-	if unproven := r.restoreNewest("node-1", "orderer-1").requireChain(t, r.chain.Blocks[:34]); !slices.Equal(unproven, listHeights(31, 34)) {
+	r.restoreNewest("node-1", "orderer-1").requireFailure(t, "may have reported as final", "--discard-above 34 ")
+	if unproven := r.restoreDiscarding(34, "node-1", "orderer-1").requireChain(t, r.chain.Blocks[:34]); !slices.Equal(unproven, listHeights(31, 34)) {
 		t.Errorf("the heights %v lack proofs, expected 31 to 34", unproven)
 	}
 
@@ -70,7 +72,47 @@ func TestFinalBlocksOverruleAReplacedLog(t *testing.T) {
 	r.restoreNewest("node-2", "node-3", "orderer-2").requireFailure(t, "--discard-above 30")
 
 	r.writeLocation(32)
-	r.restoreNewest("node-2", "orderer-1").requireChain(t, r.chain.Blocks[:32])
+	r.restoreDiscarding(32, "node-2", "orderer-1").requireChain(t, r.chain.Blocks[:32])
+}
+
+func TestUncommittedLogOfAMinorityNeedsTheOperatorsDecision(t *testing.T) {
+	t.Parallel()
+	r := newRemains(t)
+	r.writeLocation(10)
+	r.writeNode("node-1", allShards, r.chain.Blocks[:30], r.chain.Blocks[30:33])
+	r.writeOrderer("orderer-1", 2, r.chain.Blocks[:33], 28)
+	r.restoreNewest("node-1", "orderer-1").requireFailure(t, "heights 31 to 33 are only in the uncommitted end", "--discard-above 33 keeps", "--discard-above 30 lists")
+	kept := r.restoreDiscarding(33, "node-1", "orderer-1")
+	kept.requireChain(t, r.chain.Blocks[:33])
+	if !strings.Contains(kept.warnings, "may have reported their operations as dropped") {
+		t.Errorf("the warnings are %q, expected one about the kept blocks", kept.warnings)
+	}
+	discarded := r.restoreDiscarding(30, "node-1", "orderer-1")
+	discarded.requireChain(t, r.chain.Blocks[:30])
+	discarded.requireUnrestored(t, nil, r.chain.Blocks[30:33])
+
+	// A sealed chain has no block above its location.
+	r.writeLocation(30)
+	_, err := r.openHead().Amend(t.Context(), func(next *location.Manifest) { next.SealLocation = "memory" })
+	requireNoError(t, err)
+	sealed := r.restoreNewest("node-1", "orderer-1")
+	sealed.requireChain(t, r.chain.Blocks[:30])
+	sealed.requireUnrestored(t, nil, nil)
+}
+
+func TestBodyOfALaterEpochOverrulesAReplacedLog(t *testing.T) {
+	t.Parallel()
+	r, deposed := newRemains(t), forkChain(t, 30)
+	replacement := deposed.Blocks[30]
+	body := *replacement.Body
+	body.Epoch++
+	replacement.Body, replacement.EncodedBody = &body, body.Encode()
+	replacement.Header.BodyHash = block.HashBody(replacement.EncodedBody)
+	r.writeLocation(30)
+	r.writeNode("node-1", allShards, r.chain.Blocks[:30], []ledgertest.Block{deposed.Blocks[30], replacement})
+	r.writeOrderer("orderer-1", 2, deposed.Blocks[:31], 30)
+	r.restoreNewest("node-1", "orderer-1").requireFailure(t, "the sources end at height 30")
+	r.restoreDiscarding(31, "node-1", "orderer-1").requireFailure(t, "the sources end at height 30")
 }
 
 func TestBodiesWithoutARecordAreListedAndNotRestored(t *testing.T) {
@@ -78,7 +120,9 @@ func TestBodiesWithoutARecordAreListedAndNotRestored(t *testing.T) {
 	r := newRemains(t)
 	r.writeLocation(10)
 	r.writeNode("node-1", allShards, r.chain.Blocks[:30], r.chain.Blocks[30:31])
-	result := r.restoreNewest("node-1")
+	r.restoreNewest("node-1").requireFailure(t, "2 later operations that a lost node may have reported as final", "--discard-above 30 ")
+	r.restoreDiscarding(31, "node-1").requireFailure(t, "--discard-above 30 ")
+	result := r.restoreDiscarding(30, "node-1")
 	result.requireChain(t, r.chain.Blocks[:30])
 	result.requireUnrestored(t, nil, r.chain.Blocks[30:31])
 	if !strings.Contains(result.warnings, "STATUS_UNKNOWN") {
@@ -108,7 +152,8 @@ func TestHeightThatANodeHasExposedIsFinal(t *testing.T) {
 	r.writeOrderer("orderer-1", 2, fork.Blocks[:31], 30)
 	r.restoreNewest("node-1", "orderer-1").requireFailure(t, "--discard-above 30")
 	r.writeOrderer("orderer-2", 3, r.chain.Blocks[:31], 30)
-	r.restoreNewest("node-1", "orderer-1", "orderer-2").requireChain(t, r.chain.Blocks[:31])
+	r.restoreNewest("node-1", "orderer-1", "orderer-2").requireFailure(t, "may have reported as final", "--discard-above 31 ")
+	r.restoreDiscarding(31, "node-1", "orderer-1", "orderer-2").requireChain(t, r.chain.Blocks[:31])
 
 	r.writeWitness("node-2", fork.Blocks[30])
 	r.restoreNewest("node-1", "node-2").requireFailure(t, "have different final blocks at height 31")
@@ -194,7 +239,7 @@ func TestRandomSurvivorsGiveTheLongestCompleteChain(t *testing.T) {
 					commitHeights[shard], bodyHeights[shard] = max(commitHeights[shard], commitHeight), max(bodyHeights[shard], bodyHeight)
 				}
 			}
-			completeHeight, finalHeight := uploadedHeight, uploadedHeight
+			completeHeight, finalHeight, hasLaterOperations := uploadedHeight, uploadedHeight, false
 			for height := uploadedHeight + 1; height <= chainHeight; height++ {
 				ordered := r.chain.Blocks[height-1]
 				hasRecord, hasBody := height <= max(loggedHeight, commitHeights[ordered.Header.Shard]), height <= bodyHeights[ordered.Header.Shard]
@@ -204,6 +249,7 @@ func TestRandomSurvivorsGiveTheLongestCompleteChain(t *testing.T) {
 				if hasRecord {
 					finalHeight = height
 				}
+				hasLaterOperations = hasLaterOperations || height > completeHeight && hasBody && len(ordered.Body.Operations) > 0
 				for _, segment := range ordered.Body.Segments {
 					if hasBody {
 						finalHeight = max(finalHeight, int(segment.Height))
@@ -212,7 +258,7 @@ func TestRandomSurvivorsGiveTheLongestCompleteChain(t *testing.T) {
 			}
 			names := []string{"node-1", "node-2", "orderer-1"}
 			result := r.restoreNewest(names...)
-			if finalHeight > completeHeight {
+			if finalHeight > completeHeight || hasLaterOperations {
 				result.requireFailure(t, fmt.Sprintf("--discard-above %d ", completeHeight))
 				result = r.restoreDiscarding(completeHeight, names...)
 			}

@@ -3,6 +3,7 @@ package survivors
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -26,16 +27,23 @@ type Unrestored struct {
 	MissingBlockCount block.Height
 }
 
-// WriteUnrestored writes a JSON object with the operations above restored, as the feed would show them, and the heights of the missing blocks.
-func (h *History) WriteUnrestored(ctx context.Context, output io.Writer, restored *chain.View) (counts Unrestored, _ error) {
+// WriteUnrestored writes a JSON object with the operations above restored, as the feed would show them, the heights of the missing blocks,
+// and any uncheckedNames: the nodes and locations that may know of more.
+func (h *History) WriteUnrestored(ctx context.Context, output io.Writer, restored *chain.View, uncheckedNames []string) (counts Unrestored, _ error) {
 	names := convert.CallerNames(chain.ListCallerNames(selectNewerConfig(restored.Config, h.Directories.Config)))
 	writer := &listWriter{output: output}
 	writer.startList(fmt.Sprintf(`{"restoredHeight": "%d", "operations"`, restored.Height))
 	missing := missingBlockList{index: h.index}
+	height := restored.Height
 	for raw, err := range h.scanBlocks(ctx, restored.Height+1, h.lastRecordHeight) {
-		if gap, isGap := errors.AsType[*GapError](err); isGap {
+		height++
+		// An unconfirmed record decides nothing, so its body is listed among the undecided ones.
+		isConfirmed := height < h.Unconfirmed.Height || height > h.lastUnconfirmedHeight
+		if gap, isGap := errors.AsType[*GapError](err); isGap && isConfirmed {
 			err = missing.addGap(gap)
-		} else if err == nil {
+		} else if isGap {
+			err = missing.addRange(height, height)
+		} else if err == nil && isConfirmed {
 			var decoded location.DecodedBlock
 			if decoded, err = location.DecodeBlock(raw, len(restored.Shards), new(block.BodyDecoder)); err == nil {
 				counts.OrderedOperationCount += writer.writeEvents(history.ListAllEvents(&decoded.Entry, decoded.Body, names))
@@ -64,6 +72,12 @@ func (h *History) WriteUnrestored(ctx context.Context, output io.Writer, restore
 	for element, err := range h.index.scanMissingBlocks() {
 		writer.writeElement(element, err)
 	}
+	if len(uncheckedNames) > 0 {
+		writer.startList("\n], \"uncheckedSources\"")
+		for _, name := range uncheckedNames {
+			writer.writeElement(json.Marshal(name))
+		}
+	}
 	writer.writeText("\n]}\n")
 	return counts, writer.err
 }
@@ -75,6 +89,12 @@ func (h *History) RaiseFinalHeightByCredits(ctx context.Context, restored *chain
 			h.Final.Raise(segment.Height, fmt.Sprintf("block %d of shard %d, which has consumed its credits", body.Number, body.Shard))
 		}
 	})
+}
+
+// CountUndecidedOperations counts the operations above restored, which must be the last final block, that may have been ordered.
+func (h *History) CountUndecidedOperations(ctx context.Context, restored *chain.View) (count int, _ error) {
+	err := h.visitUndecidedBodies(ctx, restored, func(body *block.Body) { count += len(body.Operations) })
+	return count, err
 }
 
 // visitUndecidedBodies visits, once each, the bodies above restored that no marked block includes or excludes.

@@ -81,6 +81,14 @@ func TestNodeThatAnswersWithLaterBlocksStopsTheRestore(t *testing.T) {
 			continue
 		}
 		r.restoreNewest().requireFailure(t, server.URL, test.expected, "--from-data-dir", "--discard-above 20")
-		r.restoreDiscarding(20).requireChain(t, r.chain.Blocks[:20])
+		result := r.restoreDiscarding(20)
+		result.requireChain(t, r.chain.Blocks[:20])
+		isListed := slices.Equal(result.missingHeights, []int{21})
+		if test.progress.Height == nil {
+			isListed = slices.Equal(result.uncheckedSources, []string{server.URL})
+		}
+		if !isListed {
+			t.Errorf("for a node that %s, the missing heights are %v and the unchecked sources %q", test.expected, result.missingHeights, result.uncheckedSources)
+		}
 	}
 }
