@@ -124,9 +124,12 @@ func RefuseBatch(shardCount int, transfers []*pollardv1.Transfer, denial error) 
 	return b
 }
 
-const linkedRefusalMessage = "a transfer that is linked to this one was refused"
+const (
+	linkedRefusalMessage = "a transfer that is linked to this one was refused"
+	nulRefusalMessage    = "reference has the character NUL, which is not allowed"
+)
 
-// linkGroup sets the Link of each member. If the group cannot run, it instead sets each of errs that is nil, and returns true.
+// linkGroup sets the Link of each member. If the group cannot run, it sets each of errs that is nil, and returns true.
 func linkGroup(group []block.Operation, errs []error, isUnterminated bool, shardCount int) (hasFailed bool) {
 	var err error
 	switch {
@@ -139,16 +142,32 @@ func linkGroup(group []block.Operation, errs []error, isUnterminated bool, shard
 	case cmp.Or(errs...) != nil:
 		err = NewRefusalError(receipt.RefusalLinked, linkedRefusalMessage)
 	default:
-		err = block.ValidateGroup(group, shardCount)
+		err = cmp.Or(linkMembers(group, errs, shardCount), block.ValidateGroup(group, shardCount))
 	}
 	for position := range group {
 		errs[position] = cmp.Or(errs[position], err)
-		if err == nil {
-			details := *group[position].GetDetails()
-			details.Link, group[position].Details = block.Link{Index: uint8(position), Count: uint8(len(group))}, &details
-		}
 	}
 	return err != nil
+}
+
+// linkMembers sets the Link of each member, and its element of errs if it is invalid then. It returns the refusal of the others, if any.
+// A coordinator would find the same only after the remote members have funded their escrows.
+func linkMembers(group []block.Operation, errs []error, shardCount int) error {
+	hasRemoteMember := block.HasRemoteMember(group, shardCount)
+	for position := range group {
+		member := &group[position]
+		member.Details = new(*member.GetDetails())
+		member.Details.Link = block.Link{Index: uint8(position), Count: uint8(len(group))}
+		errs[position] = member.Validate()
+		// Only the resend of an operation from before cluster version 5 may have a NUL, and no such group has a remote member.
+		if hasRemoteMember && strings.IndexByte(member.Reference, 0) >= 0 {
+			errs[position] = NewRefusalError(receipt.RefusalNUL, nulRefusalMessage)
+		}
+	}
+	if cmp.Or(errs...) != nil {
+		return NewRefusalError(receipt.RefusalLinked, linkedRefusalMessage)
+	}
+	return nil
 }
 
 func buildRefusal(shardCount int, id string, operation *block.Operation, err error) *pollardv1.Receipt {

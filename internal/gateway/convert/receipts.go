@@ -104,7 +104,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt, suspendedShards []
 	case receipt.RefusalPartlyLost:
 		return fmt.Sprintf("id %s has run in a block that is lost, and never runs again: the report of the lost blocks lists the credits that were paid", key.ID)
 	case receipt.RefusalNUL:
-		return "reference has the character NUL, which is not allowed"
+		return nulRefusalMessage
 	case receipt.RefusalOverloaded:
 		return "the shard's backlog is at its limit"
 	case receipt.RefusalInboxFull:
