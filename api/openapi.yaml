@@ -3248,7 +3248,7 @@ components:
     pollard.v1.SubmitTransfersRequest:
       additionalProperties: false
       description: |-
-        SubmitTransfersRequest is one batch. Batches are submitted in stream order and complete in any order.
+        SubmitTransfersRequest is one batch. Each payer's transfers are submitted in stream order, and batches complete in any order.
          An empty or oversized batch ends the stream once the open batches are answered. A resend must keep the batch's order, and
          have every member of a linked group, also one that has its outcome. Resending the whole batch is always safe.
       properties:
@@ -3273,6 +3273,12 @@ components:
             $ref: '#/components/schemas/pollard.v1.Transfer'
           title: transfers
           type: array
+        unordered:
+          description: |-
+            Takes the batch out of the stream's order, so that it neither waits for an earlier batch's linked group across shards nor delays
+             a later batch. For a caller whose batches are independent.
+          title: unordered
+          type: boolean
         wait:
           description: |-
             Unset: each transfer gets its pending receipt, if it has one, and then its outcome, which may be

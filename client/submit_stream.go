@@ -142,7 +142,8 @@ func (s *submitStream) exchangeMessages() error {
 
 func (s *submitStream) sendBatches(ctx context.Context, stream pollardv1connect.LedgerServiceSubmitTransfersClientStream) error {
 	// Send has encoded the request when it returns, so the request and its elements are reused.
-	request := &pollardv1.SubmitTransfersRequest{OmitKeys: true}
+	// No order holds between submissions.
+	request := &pollardv1.SubmitTransfersRequest{OmitKeys: true, Unordered: true}
 	for {
 		batch := s.fillRequest(request)
 		if batch == nil {

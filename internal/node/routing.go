@@ -74,7 +74,7 @@ func (n *Node) createRoutes() {
 		})
 		loop.routers, n.routes = append(loop.routers, created), append(n.routes, route{loop, created})
 	}
-	n.linking = linking.Routes{ShardCount: len(n.routes), GetTime: n.loop.Now, Route: n.routeOperations, LookUpIn: n.lookUpIn}
+	n.linking = linking.Routes{ShardCount: len(n.routes), GetTime: n.loop.Now, AfterFunc: n.loop.AfterFunc, Route: n.routeOperations, LookUpIn: n.lookUpIn}
 }
 
 func (l *routingLoop) applyUpdate(update *client.Update) bool {

@@ -35,7 +35,7 @@ func TestDashboardShowsChangedHoldsSweepsAndEscrows(t *testing.T) {
 	page.WaitForText("#result", `Nothing was available, so no money moved.*Amount\s+0\s`)
 
 	remote := client.Transfer{ID: client.NewID(), From: 6, To: 7, Amount: 40}
-	harness.OpenEscrows(t, ledger, 8, client.Transfer{From: 5, To: 7, Amount: 1, Linked: true}, remote)
+	cluster.OpenEscrows(t, ledger, client.Transfer{ID: client.NewID(), From: 5, To: 7, Amount: 1, Linked: true}, remote)
 	findPayment(page, client.Receipt{ID: remote.ID, From: remote.From})
 	page.WaitForText("#result", `^In escrow: `)
 	_, err := ledger.CancelTransfers(t.Context(), client.Key{From: remote.From, ID: remote.ID})

@@ -3,31 +3,39 @@ package harness
 import (
 	"context"
 	"fmt"
-	"math"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// OpenEscrows leaves groups between their two steps. They are pairs with IDs and one first payer, whose second members are remote.
-//
-// The call has 1,000 groups before them that are rejected one after the other, and is cancelled as soon as the escrows are final.
-// Those groups alternate between the first payer and otherPayer, which must be on another shard and pay none of groups.
-func OpenEscrows(t testing.TB, ledger *client.Client, otherPayer uint64, groups ...client.Transfer) {
+// OpenEscrows leaves groups between their two steps. They are pairs with IDs, whose second members are remote.
+// The provers are paused until the call has ended, so no escrow is final before that.
+func (c *Cluster) OpenEscrows(t testing.TB, ledger *client.Client, groups ...client.Transfer) {
 	t.Helper()
-	var transfers []client.Transfer
-	payers, payee := [2]uint64{otherPayer, groups[0].From}, groups[0].To
-	for index := range 1000 {
-		transfers = append(transfers, client.Transfer{From: payers[index%2], To: payee, Amount: 1, Linked: true},
-			client.Transfer{From: payers[1-index%2], To: payee, Amount: math.MaxInt64})
+	provers := c.ListProcesses(wire.RoleProver)
+	for _, prover := range provers {
+		prover.Pause(t)
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	result := make(chan error, 1)
-	go func() {
-		_, err := ledger.CreateTransfers(ctx, append(transfers, groups...), client.SubmitOptions{})
-		result <- err
-	}()
+	request := new(pollardv1.CreateTransfersRequest)
+	for index := range groups {
+		request.Transfers = append(request.Transfers, client.TransferRecord{Transfer: &groups[index]}.ToProto().GetTransfer())
+	}
+	// The SDK's own submission would go on at the node after its context has ended.
+	RequireNoError(t, ledger.Call(t.Context(), func(ctx context.Context, connection *connect.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		_, err := pollardv1connect.NewLedgerServiceClient(connection).CreateTransfers(ctx, request)
+		return err
+	}))
+	for _, prover := range provers {
+		prover.Resume(t)
+	}
 	for index := 1; index < len(groups); index += 2 {
 		WaitUntil(t, func() error {
 			answer, err := ledger.GetTransfer(t.Context(), client.Key{From: groups[index].From, ID: groups[index].ID})
@@ -36,9 +44,5 @@ func OpenEscrows(t testing.TB, ledger *client.Client, otherPayer uint64, groups 
 			}
 			return err
 		})
-	}
-	cancel()
-	if <-result == nil {
-		t.Fatal("the call has ended before its cancellation")
 	}
 }

@@ -231,7 +231,7 @@ func (g *groupTest) checkRestoreWithOpenEscrow() {
 		}
 	}
 	resent, abandoned := newGroup(10, time.Hour), newGroup(300, 10*time.Second)
-	harness.OpenEscrows(g, g.ledger, 8, slices.Concat(resent, abandoned)...)
+	g.cluster.OpenEscrows(g, g.ledger, slices.Concat(resent, abandoned)...)
 
 	location, directory := filepath.Join(g.TempDir(), "backup"), filepath.Join(g.TempDir(), "restored")
 	g.cluster.RunCommand(g, "backup", "--to", location).RequireSuccess(g)

@@ -1109,7 +1109,7 @@ func (x *CreateTransfersResponse) GetReceipts() []*Receipt {
 	return nil
 }
 
-// SubmitTransfersRequest is one batch. Batches are submitted in stream order and complete in any order.
+// SubmitTransfersRequest is one batch. Each payer's transfers are submitted in stream order, and batches complete in any order.
 // An empty or oversized batch ends the stream once the open batches are answered. A resend must keep the batch's order, and
 // have every member of a linked group, also one that has its outcome. Resending the whole batch is always safe.
 type SubmitTransfersRequest struct {
@@ -1125,7 +1125,10 @@ type SubmitTransfersRequest struct {
 	// The default is 30,000 and larger values than 120,000 are reduced to that.
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Leaves id and from out of the receipts, for a caller that matches them by batch_id and indexes.
-	OmitKeys      bool `protobuf:"varint,5,opt,name=omit_keys,json=omitKeys,proto3" json:"omit_keys,omitempty"`
+	OmitKeys bool `protobuf:"varint,5,opt,name=omit_keys,json=omitKeys,proto3" json:"omit_keys,omitempty"`
+	// Takes the batch out of the stream's order, so that it neither waits for an earlier batch's linked group across shards nor delays
+	// a later batch. For a caller whose batches are independent.
+	Unordered     bool `protobuf:"varint,6,opt,name=unordered,proto3" json:"unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1194,13 @@ func (x *SubmitTransfersRequest) GetTimeoutMs() uint32 {
 func (x *SubmitTransfersRequest) GetOmitKeys() bool {
 	if x != nil {
 		return x.OmitKeys
+	}
+	return false
+}
+
+func (x *SubmitTransfersRequest) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
 	}
 	return false
 }
@@ -1630,14 +1640,15 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.pollard.v1.TransferR\ttransfers\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
 	"\x17CreateTransfersResponse\x12/\n" +
-	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"\xd7\x01\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"\xf5\x01\n" +
 	"\x16SubmitTransfersRequest\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.pollard.v1.TransferR\ttransfers\x12\x19\n" +
 	"\bbatch_id\x18\x02 \x01(\x04R\abatchId\x12)\n" +
 	"\x04wait\x18\x03 \x01(\x0e2\x10.pollard.v1.WaitH\x00R\x04wait\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
-	"\tomit_keys\x18\x05 \x01(\bR\bomitKeysB\a\n" +
+	"\tomit_keys\x18\x05 \x01(\bR\bomitKeys\x12\x1c\n" +
+	"\tunordered\x18\x06 \x01(\bR\tunorderedB\a\n" +
 	"\x05_wait\"N\n" +
 	"\x17SubmitTransfersResponse\x123\n" +
 	"\abatches\x18\x01 \x03(\v2\x19.pollard.v1.BatchReceiptsR\abatches\"\x89\x01\n" +

@@ -15,6 +15,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/shard/linking"
 )
 
 // unsentReceiptBytes covers a receipt in the queue, and then in a response.
@@ -33,6 +34,8 @@ type streamBatch struct {
 type submitStream struct {
 	service *Service
 	stream  pollardv1connect.LedgerServiceSubmitTransfersServerStream
+	// payerOrder keeps each payer's order across the batches.
+	payerOrder linking.Stream
 
 	mutex sync.Mutex
 	// canSend wakes the sender.
@@ -102,6 +105,9 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 		options, err := parseStreamOptions(ctx, request)
 		if err = cmp.Or(err, s.service.ledger.WaitUntilWritable(ctx)); err != nil {
 			return err
+		}
+		if !request.GetUnordered() {
+			options.Stream = &s.payerOrder
 		}
 		if err := s.openBatch(len(request.GetTransfers())); err != nil {
 			return err

@@ -235,6 +235,8 @@ type Options struct {
 	Admin bool
 	// TreasuryOnly permits no payment from another account, unless it is forced.
 	TreasuryOnly bool
+	// Stream is nil, or the *linking.Stream whose earlier submissions precede this one in each payer's order.
+	Stream any
 }
 
 // Update is a receipt for the operation at Index of a submission. Only WaitOutcome produces updates

@@ -11,8 +11,26 @@ import (
 // A router keeps the order of one payer's operations within what it is given at once. So a step starts either together with its
 // payers' earlier steps, or after they have their outcomes. A remote member takes its place in its payer's order with its escrow.
 //
+// An escrow has a deadline, so it is funded only once its group is at most maxGroupDelay from its start.
+//
 // A step that is refused because of an unknown payer has no outcome, since the account can still be created. The steps that follow it
 // wait until nothing runs, and it is then repeated together with them, so that their shard refuses them for good or runs all in order.
+
+// delay estimates the time until a step can start. It does not depend on the proof time.
+type delay int
+
+const (
+	// roundDelay is one round of finality.
+	roundDelay delay = 8
+	// localStepDelay is added for each unfinished localStep of a payer. One that overspends can take a round on its shard, which no
+	// node can foresee.
+	localStepDelay delay = 1
+	// maxGroupDelay is at most 3 rounds, or 17 if every localStep takes one. Both are below block.EscrowTimeout with 3 s proofs. With
+	// less, groups whose shared payer is local in some and remote in others would run one after the other.
+	maxGroupDelay = 3 * roundDelay
+	// excessiveDelay stands for every greater one.
+	excessiveDelay = maxGroupDelay + 1
+)
 
 type stepKind uint8
 
@@ -35,6 +53,10 @@ type step struct {
 	coordinator block.ShardID
 	hash        block.GroupHash
 	escrowCount int
+	// groupPosition is that of the groupStep of an escrowStep.
+	groupPosition int
+	// delay is that of a waiting step.
+	delay delay
 	// A step waits until isStarted is set, and then runs until openCount is 0.
 	isStarted bool
 	openCount int
@@ -66,6 +88,9 @@ func (s *submission) planSteps() {
 				whole.escrowCount++
 			}
 		}
+		for position := len(s.steps) - whole.escrowCount; position < len(s.steps); position++ {
+			s.steps[position].groupPosition = len(s.steps)
+		}
 		s.addStep(whole)
 	}
 }
@@ -82,10 +107,12 @@ type obstacle struct {
 	// refusal is set if such a step may run only in a resend. This one must then not run either. It is always
 	// temporary, since only a shard knows whether an earlier call has run the step.
 	refusal receipt.Refusal
+	// delay also counts the steps with which it can start together.
+	delay delay
 }
 
 func (o *obstacle) add(other obstacle) {
-	o.isDelayed, o.refusal = o.isDelayed || other.isDelayed, cmp.Or(o.refusal, other.refusal)
+	o.isDelayed, o.refusal, o.delay = o.isDelayed || other.isDelayed, cmp.Or(o.refusal, other.refusal), max(o.delay, other.delay)
 }
 
 // findObstacle returns what the last receipt of an operation of payer means for the steps that must follow it.
@@ -119,7 +146,7 @@ func (s *submission) startSteps(hasTime bool) (next batch) {
 		return batch{}
 	}
 	next = s.startWaitingSteps(hasTime)
-	if s.waitingCount > 0 && !slices.ContainsFunc(s.steps, step.isRunning) {
+	if s.waitingCount > 0 && !slices.ContainsFunc(s.steps, step.isRunning) && !s.followsEarlierCall() {
 		for position := range s.steps {
 			if current := &s.steps[position]; s.isRepeatable(current) {
 				current.isStarted, current.isRepeated, s.waitingCount = false, true, s.waitingCount+1
@@ -137,34 +164,80 @@ func (s *submission) startSteps(hasTime bool) (next batch) {
 }
 
 func (s *submission) startWaitingSteps(hasTime bool) (next batch) {
-	obstacles := make(map[block.AccountID]obstacle)
+	obstacles := s.listStreamObstacles(hasTime)
+	var groupObstacle obstacle
 	for position := range s.steps {
 		current := &s.steps[position]
+		if current.kind == escrowStep && (position == 0 || s.steps[position-1].kind != escrowStep) {
+			groupObstacle = s.predictGroupObstacle(&s.steps[current.groupPosition], obstacles)
+		}
+		startsNow := false
 		if !current.isStarted {
-			switch found := s.sumObstacles(position, obstacles); {
+			found := s.sumObstacles(position, obstacles)
+			if current.kind == escrowStep && !current.isRepeated && hasTime {
+				found.add(groupObstacle)
+			}
+			current.delay = 0
+			switch {
 			case found.isDelayed:
+				current.delay = found.delay
 			case found.refusal != receipt.RefusalNone:
 				s.refuseStep(current, found.refusal)
 			case !hasTime:
 				s.refuseStep(current, receipt.RefusalUnavailable)
 			default:
 				s.startStep(position, &next)
-				continue
+				startsNow = true
 			}
 		}
-		isSettled := current.isFinished() && (!hasTime || !s.isRepeatable(current))
-		for index := current.first; index < current.end; index++ {
-			payer, added := s.operations[index].From, obstacle{isDelayed: true}
-			if isSettled {
-				added = findObstacle(payer, &s.members[index].answer)
-			}
-			if payer != 0 && added != (obstacle{}) && !s.isRemote(current, index) {
-				added.add(obstacles[payer])
-				obstacles[payer] = added
-			}
-		}
+		s.addObstacles(current, startsNow, hasTime, obstacles)
 	}
+	s.updateStreamEntries(obstacles)
 	return next
+}
+
+// addObstacles adds what current means for the later steps of its payers.
+func (s *submission) addObstacles(current *step, startsNow, hasTime bool, obstacles map[block.AccountID]obstacle) {
+	isSettled := current.isFinished() && (!hasTime || !s.isRepeatable(current))
+	for index := current.first; index < current.end; index++ {
+		payer := s.operations[index].From
+		if payer == 0 || s.isRemote(current, index) {
+			continue
+		}
+		var added obstacle
+		switch {
+		case isSettled:
+			added = findObstacle(payer, &s.members[index].answer)
+		case !current.isStarted:
+			added = obstacle{isDelayed: true, delay: current.delay}
+		case !startsNow:
+			added = obstacle{isDelayed: true, delay: roundDelay}
+		}
+		if isSettled && added == (obstacle{}) {
+			continue
+		}
+		added.add(obstacles[payer])
+		if !isSettled && current.kind == localStep && !current.isRepeated {
+			added.delay += localStepDelay
+		}
+		obstacles[payer] = added
+	}
+}
+
+// predictGroupObstacle returns what keeps the escrows of group from being funded. obstacles are those before its first escrowStep.
+func (s *submission) predictGroupObstacle(group *step, obstacles map[block.AccountID]obstacle) obstacle {
+	var sum obstacle
+	for index := group.first; index < group.end && !group.isStarted; index++ {
+		found := obstacles[s.operations[index].From]
+		if s.isRemote(group, index) {
+			found.delay += roundDelay
+		}
+		sum.add(found)
+	}
+	if sum.delay > maxGroupDelay {
+		return obstacle{isDelayed: true, delay: excessiveDelay}
+	}
+	return obstacle{refusal: sum.refusal}
 }
 
 // sumObstacles takes those that the earlier steps have left for each payer.
@@ -178,7 +251,7 @@ func (s *submission) sumObstacles(position int, obstacles map[block.AccountID]ob
 	for _, escrow := range s.steps[position-current.escrowCount : position] {
 		switch answer := &s.members[escrow.first].answer; {
 		case !escrow.isFinished() && !escrow.isRepeated:
-			sum.isDelayed = true
+			sum.add(obstacle{isDelayed: true, delay: escrow.delay + roundDelay})
 		case answer.GetUnknownPayer(s.operations[escrow.first].From) == 0: // An unknown payer fails the group, which returns the other escrows.
 			sum.add(findObstacle(s.operations[escrow.first].From, answer))
 		}
@@ -209,12 +282,6 @@ func (s *submission) startStep(position int, next *batch) {
 		s.members[index].isDeferred = s.members[index].isDeferred && s.isRemote(current, index)
 		next.operations, next.targets = append(next.operations, s.buildOperation(current, index)), append(next.targets, target{position, index})
 	}
-}
-
-// isGroupStarted reports whether the group of the escrowStep at position has started.
-func (s *submission) isGroupStarted(position int) bool {
-	later := s.steps[position:]
-	return later[slices.IndexFunc(later, func(candidate step) bool { return candidate.kind == groupStep })].isStarted
 }
 
 // buildOperation returns the operation at index as current runs it.

@@ -4,7 +4,6 @@
 package linking
 
 import (
-	"sync"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -17,6 +16,8 @@ import (
 type Routes struct {
 	ShardCount int
 	GetTime    func() time.Time
+	// AfterFunc is eventloop.Loop.AfterFunc.
+	AfterFunc func(delay time.Duration, task func()) (cancel func())
 	// Route sends each operation to the router of its Shard, and otherwise has the contract of Submit.
 	Route func(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update))
 	// LookUpIn is router.Router.Lookup of shard.
@@ -32,25 +33,45 @@ func (r *Routes) Submit(operations []block.Operation, options receipt.Options, d
 		hasRemoteMember = hasRemoteMember || count > 1 && block.HasRemoteMember(rest[:count], r.ShardCount)
 		hasCancellation, rest = hasCancellation || rest[0].Kind == block.KindCancel, rest[count:]
 	}
-	if !hasRemoteMember && !hasCancellation {
+	stream, isInStream := options.Stream.(*Stream)
+	needsSteps := hasRemoteMember || hasCancellation
+	if !isInStream && !needsSteps {
 		r.Route(operations, options, deliver)
 		return
 	}
+	if !isInStream {
+		stream = new(Stream)
+	}
+	stream.mutex.Lock()
+	defer stream.unlockAndRoute(r)
+	isBehind := stream.hasWaitingPayer(operations)
+	if !needsSteps && !isBehind {
+		stream.unrouted = append(stream.unrouted, routeCall{operations, options, deliver})
+		return
+	}
 	s := &submission{
-		routes: r, operations: operations, options: options, wait: options.Wait, deadline: r.GetTime().Add(options.Timeout), deliver: deliver,
-		members: make([]member, len(operations)),
+		routes: r, stream: stream, operations: operations, options: options, wait: options.Wait, deadline: r.GetTime().Add(options.Timeout),
+		deliver: deliver, members: make([]member, len(operations)),
 	}
 	// A later step needs the outcome of the earlier ones.
-	if hasRemoteMember && options.Wait == receipt.WaitAccepted {
+	if (hasRemoteMember || isBehind) && options.Wait == receipt.WaitAccepted {
 		s.options.Wait = receipt.WaitOutcome
 	}
 	s.planSteps()
-	s.routeBatch(s.startSteps(true), options.Timeout)
+	if isInStream {
+		s.joinStream()
+	}
+	if isBehind {
+		s.startDeadlineTimer()
+	}
+	s.advance(options.Timeout, true)
 }
 
 // submission is a call in progress. Its steps are in the order of the operations.
 type submission struct {
-	routes     *Routes
+	routes *Routes
+	// stream has the mutex for the fields that change.
+	stream     *Stream
 	operations []block.Operation
 	// options are those of the steps, and wait is the caller's.
 	options  receipt.Options
@@ -58,12 +79,14 @@ type submission struct {
 	deadline time.Time
 	deliver  func([]receipt.Update)
 
-	mutex        sync.Mutex
 	steps        []step
 	waitingCount int
 	members      []member
 	// updates are not yet delivered.
 	updates []receipt.Update
+	// entries has the payers for which the later calls of the stream must wait, and isStale is set while Stream.stale has the call.
+	entries []*streamEntry
+	isStale bool
 }
 
 // member is the progress of one operation.
@@ -85,28 +108,33 @@ type batch struct {
 // target names the step of a routed operation, and its index in the call.
 type target struct{ step, index int }
 
-func (s *submission) routeBatch(next batch, timeout time.Duration) {
-	if len(next.operations) == 0 {
-		return
+// advance starts the steps that can start, with timeout, and delivers the new updates.
+func (s *submission) advance(timeout time.Duration, hasTime bool) {
+	if next := s.startSteps(hasTime); len(next.operations) > 0 {
+		options := s.options
+		options.Timeout = timeout
+		deliver := func(updates []receipt.Update) { s.handleUpdates(&next, updates) }
+		s.stream.unrouted = append(s.stream.unrouted, routeCall{next.operations, options, deliver})
 	}
-	options := s.options
-	options.Timeout = timeout
-	s.routes.Route(next.operations, options, func(updates []receipt.Update) { s.handleUpdates(&next, updates) })
-}
-
-func (s *submission) handleUpdates(routed *batch, updates []receipt.Update) {
-	s.mutex.Lock()
-	for _, update := range updates {
-		s.recordUpdate(routed.targets[update.Index], routed.operations[update.Index].GetStage(), update)
-	}
-	timeout := s.deadline.Sub(s.routes.GetTime())
-	next := s.startSteps(timeout >= router.TickInterval)
 	if len(s.updates) > 0 {
 		s.deliver(s.updates)
 		s.updates = s.updates[:0]
 	}
-	s.mutex.Unlock()
-	s.routeBatch(next, timeout)
+}
+
+// resume is advance with the time that the call has left.
+func (s *submission) resume() {
+	timeout := s.deadline.Sub(s.routes.GetTime())
+	s.advance(timeout, timeout >= router.TickInterval)
+}
+
+func (s *submission) handleUpdates(routed *batch, updates []receipt.Update) {
+	s.stream.mutex.Lock()
+	defer s.stream.unlockAndRoute(s.routes)
+	for _, update := range updates {
+		s.recordUpdate(routed.targets[update.Index], routed.operations[update.Index].GetStage(), update)
+	}
+	s.resume()
 }
 
 // recordUpdate takes a router's update for an operation that was routed in stage.
@@ -123,7 +151,7 @@ func (s *submission) recordUpdate(at target, stage block.Stage, update receipt.U
 	case answer.IsEscrow && answer.Status == receipt.StatusFinal:
 		if s.operations[at.index].Kind == block.KindCancel {
 			s.addStep(step{kind: cancellationStep, first: at.index, end: at.index + 1})
-		} else if s.steps[at.step].kind == escrowStep && s.isGroupStarted(at.step) { // The repetition has found the payer.
+		} else if current := &s.steps[at.step]; current.kind == escrowStep && s.steps[current.groupPosition].isStarted { // The repetition has found the payer.
 			s.reportAnswer(at.index, answer.ToUndecided(), true)
 		}
 	case answer.IsEscrow, stage == block.StagePayout && !answer.Status.IsPending() && !answer.Status.IsOrdered():

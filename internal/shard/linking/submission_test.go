@@ -18,7 +18,7 @@ var (
 	escrowed = receipt.Receipt{Status: receipt.StatusFinal, IsEscrow: true, Account: block.NewEscrowAccountID(1, block.GenesisAsset, testShardCount)}
 )
 
-// fixture plays the routers. Each operation's ID is its index in the call.
+// fixture plays the routers. Each operation's ID is its index among those of all calls.
 type fixture struct {
 	*testing.T
 	// routed describes the operations since the last requireRouted, and answerers has each one's newest route.
@@ -27,30 +27,52 @@ type fixture struct {
 	answers   []string
 	// lastAnswers has the newest receipt of each operation.
 	lastAnswers []receipt.Receipt
+	routes      *Routes
+	now         time.Time
+	timers      []timer
+}
+
+type timer struct {
+	dueTime time.Time
+	task    func()
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, answerers: map[byte]func(receipt.Receipt, bool){}}
+	f.routes = &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return f.now }, Route: f.routeOperations}
+	f.routes.AfterFunc = func(delay time.Duration, task func()) func() {
+		f.timers = append(f.timers, timer{f.now.Add(delay), task})
+		return nil
+	}
+	return f
 }
 
 // submit makes a call with one group for each of groups, which has its payers.
 func submit(t *testing.T, wait receipt.Wait, groups ...[]block.AccountID) *fixture {
+	f := newFixture(t)
+	f.submitGroups(receipt.Options{Wait: wait, Timeout: time.Minute}, groups...)
+	return f
+}
+
+// submitGroups continues the IDs of the earlier calls.
+func (f *fixture) submitGroups(options receipt.Options, groups ...[]block.AccountID) {
 	var operations []block.Operation
+	first := len(f.answers)
 	for _, payers := range groups {
 		for index, payer := range payers {
-			operation := block.Operation{ID: block.OperationID{byte(len(operations))}, From: payer, To: 9, Amount: 1, Details: new(block.Details)}
+			operation := block.Operation{ID: block.OperationID{byte(len(f.answers))}, From: payer, To: 9, Amount: 1, Details: new(block.Details)}
 			if len(payers) > 1 {
 				operation.Details.Link = block.Link{Index: uint8(index), Count: uint8(len(payers))}
 			}
-			operations = append(operations, operation)
+			operations, f.answers, f.lastAnswers = append(operations, operation), append(f.answers, ""), append(f.lastAnswers, receipt.Receipt{})
 		}
 	}
-	f := &fixture{T: t, answerers: map[byte]func(receipt.Receipt, bool){}, answers: make([]string, len(operations))}
-	f.lastAnswers = make([]receipt.Receipt, len(operations))
-	routes := &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return time.Time{} }, Route: f.routeOperations}
-	routes.Submit(operations, receipt.Options{Wait: wait, Timeout: time.Minute}, func(updates []receipt.Update) {
+	f.routes.Submit(operations, options, func(updates []receipt.Update) {
 		for _, update := range updates {
-			f.answers[update.Index] += strings.TrimSuffix(fmt.Sprint(update.Status, ":", update.Refusal), ":")
-			f.lastAnswers[update.Index] = update.Receipt
+			f.answers[first+update.Index] += strings.TrimSuffix(fmt.Sprint(update.Status, ":", update.Refusal), ":")
+			f.lastAnswers[first+update.Index] = update.Receipt
 		}
 	})
-	return f
 }
 
 func (f *fixture) routeOperations(operations []block.Operation, _ receipt.Options, deliver func([]receipt.Update)) {
