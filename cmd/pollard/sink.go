@@ -59,7 +59,7 @@ func newSinkCommand(name, summary string, newDestination func() (sink.Destinatio
 		Long: summary + `, until interrupted.
 
 The sink resumes from the checkpoint in its destination. It retries its start for --timeout, and every later failure without limit.
-It exits 1 if a newer sink takes over, or if the ledger has lost heights. See docs/sinks.md.`,
+It exits 1 if a newer sink takes over, if the ledger has lost heights or refuses its token, or if the destination cannot hold an event. See docs/sinks.md.`,
 		// cobra.NoArgs would print the argument, which may be a URL with a password.
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {

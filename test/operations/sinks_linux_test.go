@@ -222,3 +222,21 @@ func TestSinksStopOnlyAfterARestoreThatLostDeliveredEvents(t *testing.T) {
 func dropRejections(events []*pollardv1.TransferEvent) []*pollardv1.TransferEvent {
 	return slices.DeleteFunc(slices.Clone(events), func(event *pollardv1.TransferEvent) bool { return event.GetStatus() == client.StatusRejected })
 }
+
+func TestIdleSinkOutlastsARollbackAndARefusedLogin(t *testing.T) {
+	t.Parallel()
+	harness.ForbidFaults(t)
+	database, cluster := sinktest.StartPostgres(t), harness.Start(t, harness.Options{Accounts: 10, Shards: 1, Provers: 1})
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 1})
+	process, expected := startSink(t, cluster, database), readFeedEvents(t, cluster, 1)
+	waitForEvents(t, database, expected)
+
+	// The ledger orders no further block.
+	operator := database.Connect(t)
+	_, err := operator.Exec(t.Context(), `UPDATE pollard_checkpoint SET checkpoint = '{}'; DELETE FROM pollard_events; ALTER ROLE wallet NOLOGIN`)
+	harness.RequireNoError(t, err)
+	process.waitForLog(t, "retrying.*SQLSTATE 28000")
+	_, err = operator.Exec(t.Context(), `ALTER ROLE wallet LOGIN`)
+	harness.RequireNoError(t, err)
+	waitForEvents(t, database, expected)
+}

@@ -62,7 +62,11 @@ type Checkpoint struct {
 }
 
 // PermanentError is an error that no retry can remove. Run retries every other error of a Destination.
-type PermanentError struct{ Cause error }
+type PermanentError struct {
+	Cause error
+	// IsAccessError means that the destination has refused the login or a privilege. That ends only a start: later it may be maintenance.
+	IsAccessError bool
+}
 
 func (e PermanentError) Error() string { return e.Cause.Error() }
 func (e PermanentError) Unwrap() error { return e.Cause }

@@ -17,6 +17,8 @@ const (
 	maxQueuedResponses = 16
 	// batchEventCount is the size from which a transaction takes no further response. A transaction never waits for one.
 	batchEventCount = 32_768
+	// idleCommitInterval is how often an unchanged checkpoint is committed, which shows a destination's failover and a takeover.
+	idleCommitInterval = 5 * time.Second
 )
 
 var errLostBlocks = errors.New("the feed reports lost blocks")
@@ -97,7 +99,7 @@ func (r *runner) commitBatch(ctx context.Context, batch []queuedResponse) error 
 		transaction.Checkpoint.Cursor, transaction.Checkpoint.Generation = response.GetCursor(), response.GetGeneration()
 		transaction.Boundaries = append(transaction.Boundaries, Boundary{EventCount: len(transaction.Events), Checkpoint: transaction.Checkpoint})
 	}
-	if transaction.Checkpoint.Cursor != r.checkpoint.Cursor {
+	if transaction.Checkpoint.Cursor != r.checkpoint.Cursor || time.Since(r.commitTime) >= idleCommitInterval {
 		if err := r.assets.fillAssets(ctx, transaction.Events, transaction.Checkpoint.Generation); err != nil {
 			return fmt.Errorf("list the ledger's assets: %w", err)
 		}

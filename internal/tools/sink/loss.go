@@ -87,7 +87,7 @@ func (r *runner) recoverFromRefusal(ctx context.Context, refusal error) error {
 		return newLoss(fmt.Sprintf("history-%d", nextHeight), fmt.Sprintf("the ledger's history has expired or is lost, so heights %d to %d cannot be delivered (%v)",
 			checkpoint.Height+1, nextHeight-1, refusal), checkpoint.moveTo(nextHeight-1, generation))
 	}
-	return PermanentError{fmt.Errorf("the feed cannot continue above height %d: %w", checkpoint.Height, refusal)}
+	return PermanentError{Cause: fmt.Errorf("the feed cannot continue above height %d: %w", checkpoint.Height, refusal)}
 }
 
 // findSharedHeight returns the greatest height up to limit that the cluster shares with the checkpoint's generation, or 0.
@@ -113,11 +113,11 @@ func (r *runner) findSharedHeight(ctx context.Context, limit uint64) (sharedHeig
 // checkChain refuses a cluster whose events do not continue those of checkpoint.
 func checkChain(checkpoint Checkpoint, chain *pollardv1.GetChainResponse) error {
 	if checkpoint.ChainID != chain.GetChainId() {
-		return PermanentError{fmt.Errorf("the destination has the events of another ledger: its chain ID is %s, and the cluster's is %s", checkpoint.ChainID, chain.GetChainId())}
+		return PermanentError{Cause: fmt.Errorf("the destination has the events of another ledger: its chain ID is %s, and the cluster's is %s", checkpoint.ChainID, chain.GetChainId())}
 	}
 	// Such a copy lacks heights that are not lost, and expires holds that the live ledger may have captured.
 	if readOnly := uint32(block.ReadOnlyGeneration); chain.GetGeneration() == readOnly && checkpoint.Generation != readOnly {
-		return PermanentError{errors.New("the cluster is a read-only copy, and the destination has the events of the live ledger: use another destination")}
+		return PermanentError{Cause: errors.New("the cluster is a read-only copy, and the destination has the events of the live ledger: use another destination")}
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ type runner struct {
 	session Session
 	// checkpoint is the stored one.
 	checkpoint Checkpoint
+	commitTime time.Time
 	assets     assetCache
 }
 
@@ -57,7 +58,7 @@ func Run(ctx context.Context, options Options) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if isPermanent(err) || r.epoch == 0 && time.Now().After(startDeadline) {
+		if r.isPermanent(err) || r.epoch == 0 && time.Now().After(startDeadline) {
 			return err
 		}
 		r.Logger.Warn("retrying", "error", err)
@@ -70,9 +71,12 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
-func isPermanent(err error) bool {
+func (r *runner) isPermanent(err error) bool {
+	if permanent, isPermanent := errors.AsType[PermanentError](err); isPermanent {
+		return !permanent.IsAccessError || r.epoch == 0
+	}
 	code := connect.CodeOf(err)
-	return errors.As(err, new(PermanentError)) || errors.As(err, new(*Loss)) || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied
+	return errors.As(err, new(*Loss)) || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied
 }
 
 // runSession always returns an error. Every retry starts here, from the stored checkpoint, so an unknown outcome needs no other handling.
@@ -83,7 +87,7 @@ func (r *runner) runSession(ctx context.Context) error {
 	}
 	genesis, err := evidence.DecodeGenesis(chain.GetGenesis())
 	if err != nil {
-		return PermanentError{err}
+		return PermanentError{Cause: err}
 	}
 	r.assets = assetCache{ledger: r.Ledger, shardCount: int(genesis.GetShardCount())}
 	openContext, cancel := context.WithTimeout(ctx, TransactionTimeout)
@@ -115,7 +119,7 @@ func (r *runner) claimDestination(ctx context.Context, chain *pollardv1.GetChain
 	if checkpoint.ChainID == "" {
 		firstHeight := max(r.FromHeight, 1)
 		if firstHeight > chain.GetHeight()+1 {
-			return PermanentError{fmt.Errorf("--from-height %d is above the ledger's next height, %d", firstHeight, chain.GetHeight()+1)}
+			return PermanentError{Cause: fmt.Errorf("--from-height %d is above the ledger's next height, %d", firstHeight, chain.GetHeight()+1)}
 		}
 		checkpoint = Checkpoint{ChainID: chain.GetChainId(), FirstHeight: firstHeight, Height: firstHeight - 1, Generation: chain.GetGeneration()}
 	}
@@ -123,7 +127,7 @@ func (r *runner) claimDestination(ctx context.Context, chain *pollardv1.GetChain
 	case err != nil:
 		return err
 	case r.epoch != 0 && checkpoint.Epoch > r.epoch:
-		return PermanentError{fmt.Errorf("a newer sink has taken over the destination: its epoch is %d, and this process has %d", checkpoint.Epoch, r.epoch)}
+		return PermanentError{Cause: fmt.Errorf("a newer sink has taken over the destination: its epoch is %d, and this process has %d", checkpoint.Epoch, r.epoch)}
 	case r.epoch != 0 && checkpoint.Epoch == r.epoch:
 		return nil
 	}
@@ -144,7 +148,7 @@ func (r *runner) commit(ctx context.Context, transaction Transaction) error {
 	if err := r.session.Commit(ctx, transaction); err != nil {
 		return fmt.Errorf("commit %d events up to height %d: %w", len(transaction.Events), transaction.Checkpoint.Height, err)
 	}
-	r.checkpoint = transaction.Checkpoint
+	r.checkpoint, r.commitTime = transaction.Checkpoint, time.Now()
 	r.Metrics.eventCount.Add(float64(len(transaction.Events)))
 	return nil
 }

@@ -3,7 +3,6 @@ package postgres
 
 import (
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,20 +23,14 @@ const (
 	maxConnectionCount = 4
 	// tooManyConnections is the SQLSTATE of a role, database or server at its connection limit.
 	tooManyConnections = "53300"
-
-	// terminateWriters ends an open transaction of an earlier sink. If that process is paused or cut off during its COPY, no
-	// timeout of the server would release its lock.
-	terminateWriters = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
-		WHERE relation = to_regclass('pollard_checkpoint') AND database = datid AND datname = current_database()
-			AND mode = 'RowExclusiveLock' AND usename = session_user AND pid <> pg_backend_pid()`
 )
 
-//go:embed schema.sql
-var schema string
-
-// permanentClasses are the SQLSTATE classes of unsupported features, invalid data, violated constraints, failed authentication,
-// a missing database or schema, and missing privileges or objects.
-var permanentClasses = []string{"0A", "22", "23", "28", "3D", "3F", "42"}
+var (
+	// permanentClasses are the SQLSTATE classes of unsupported features, invalid data and violated constraints.
+	permanentClasses = []string{"0A", "22", "23"}
+	// accessClasses are those of failed authentication, a missing database or schema, and missing privileges or objects.
+	accessClasses = []string{"28", "3D", "3F", "42"}
+)
 
 // Destination is a database. Its tables are in the first schema of the connection's search_path.
 type Destination struct{ config *pgx.ConnConfig }
@@ -56,6 +49,8 @@ func New(url string) (*Destination, error) {
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
 	}
+	// A pooler in transaction mode shares its connections, and with them the names of prepared statements.
+	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	config.RuntimeParams["client_encoding"] = "UTF8"
 	return &Destination{config}, nil
 }
@@ -90,8 +85,13 @@ func (d *Destination) Open(ctx context.Context) (sink.Session, sink.Checkpoint, 
 		err := tx.QueryRow(ctx, `UPDATE pollard_checkpoint SET session = $1 RETURNING checkpoint, checkpoint::text`, s.id).Scan(&checkpoint, &s.checkpoint)
 		if errors.Is(err, pgx.ErrNoRows) {
 			return sink.PermanentError{Cause: errors.New("pollard_checkpoint has no row, so the position of pollard_events is unknown: use a new schema")}
+		} else if err != nil {
+			return err
 		}
-		return err
+		if err := checkEvents(ctx, tx, checkpoint); err != nil {
+			return err
+		}
+		return updateEntriesFunction(ctx, tx)
 	})
 	if err == nil {
 		err = s.addConnections(ctx, d.config)
@@ -117,24 +117,6 @@ func (s *session) addConnections(ctx context.Context, config *pgx.ConnConfig) er
 	return nil
 }
 
-// createSchema also ends the open transactions of earlier sessions.
-func createSchema(ctx context.Context, tx pgx.Tx) error {
-	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('pollard_checkpoint'))`); err != nil {
-		return err
-	}
-	// An unqualified name would also find the tables of another sink, in a later schema of search_path.
-	var exists bool
-	if err := tx.QueryRow(ctx, `SELECT to_regclass(quote_ident(current_schema()) || '.pollard_checkpoint') IS NOT NULL`).Scan(&exists); err != nil {
-		return err
-	}
-	statement := schema
-	if exists {
-		statement = terminateWriters
-	}
-	_, err := tx.Exec(ctx, statement)
-	return err
-}
-
 func runTransaction(ctx context.Context, connection *pgx.Conn, run func(pgx.Tx) error) error {
 	// The timeout releases the locks of a process that is paused between two statements.
 	const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '10s'`
@@ -151,8 +133,12 @@ func (s *session) Close() {
 
 func classifyError(err error) error {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-	if isServerError && slices.ContainsFunc(permanentClasses, func(class string) bool { return strings.HasPrefix(serverError.Code, class) }) {
-		return sink.PermanentError{Cause: err}
+	if !isServerError {
+		return err
+	}
+	hasClass := func(class string) bool { return strings.HasPrefix(serverError.Code, class) }
+	if isAccessError := slices.ContainsFunc(accessClasses, hasClass); isAccessError || slices.ContainsFunc(permanentClasses, hasClass) {
+		return sink.PermanentError{Cause: err, IsAccessError: isAccessError}
 	}
 	return err
 }
