@@ -2240,7 +2240,7 @@ components:
           title: code
           type: integer
         id:
-          description: A UUID that the caller chooses. If it is empty, it is derived from reference.
+          description: A UUID that the caller chooses, of any version but 8. If it is empty, one of version 8 is derived from reference.
           title: id
           type: string
         neighbor:

@@ -302,7 +302,7 @@ func (x *Account) GetOverflowAccount() uint64 {
 // again returns the same account.
 type NewAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A UUID that the caller chooses. If it is empty, it is derived from reference.
+	// A UUID that the caller chooses, of any version but 8. If it is empty, one of version 8 is derived from reference.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The caller's own name for the account, at most 128 bytes.
 	Reference string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`

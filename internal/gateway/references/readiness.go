@@ -123,5 +123,5 @@ func (d *Directory) lacksMarker(ctx context.Context, marker block.Operation) (bo
 		return false, err
 	}
 	recorded, err := d.ledger.ReadOperations(ctx, height, []backend.ShardKey{{Key: marker.Key(), Shard: marker.Details.Shard}})
-	return recorded[0] == nil, err
+	return recorded[0] == nil || recorded[0].Kind != marker.Kind, err
 }

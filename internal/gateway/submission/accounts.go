@@ -28,7 +28,7 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 		}
 	}
 	response := new(pollardv1.CreateAccountsResponse)
-	receipts, err := runBatchWith(ctx, s, "accounts", accounts, pollardv1.Wait_WAIT_FINAL, s.newAccountParser(ctx),
+	receipts, err := runBatchWith(ctx, s, "accounts", accounts, pollardv1.Wait_WAIT_FINAL, s.newAccountParser(ctx, accounts),
 		func(b convert.Batch, operations []block.Operation, _ receipt.Wait) ([]receipt.Receipt, admission.WastedWork) {
 			results := s.runCreations(ctx, operations, func(position int) bool { return accounts[b.Indexes[position]].GetUnique() })
 			for position := range operations {
@@ -51,11 +51,14 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 
 type accountParser = func(*pollardv1.NewAccount, *block.Operation) error
 
-func (s *Service) newAccountParser(ctx context.Context) accountParser {
+func (s *Service) newAccountParser(ctx context.Context, accounts []*pollardv1.NewAccount) accountParser {
 	isTreasurer := auth.GetCaller(ctx).HasScope(auth.ScopeTreasury)
-	views := s.ledger.NewViewChecker(ctx)
+	views, checkID := s.ledger.NewViewChecker(ctx), s.newCreationIDChecker(ctx, accounts)
 	return func(account *pollardv1.NewAccount, operation *block.Operation) error {
 		if err := convert.ParseNewAccount(account, s.ledger.ShardCount, operation); err != nil {
+			return err
+		}
+		if err := checkID(account, operation); err != nil {
 			return err
 		}
 		asset, err := views.FindAsset(account.GetAsset())

@@ -29,8 +29,10 @@ var (
 	markerNamespace      = uuid.MustParse("91d4f6a3-27be-4c58-a0e9-5f83c1b7d462")
 )
 
+// customVersion is the UUID version of every derived ID.
+const customVersion = 8
+
 func deriveID(namespace uuid.UUID, reference string) block.OperationID {
-	const customVersion = 8
 	return block.OperationID(uuid.NewHash(sha256.New(), namespace, []byte(reference), customVersion))
 }
 
@@ -42,6 +44,12 @@ func DeriveCreationID(reference string) block.OperationID {
 // DeriveUniqueID returns the ID of a unique reference's creation, which no creation without unique derives.
 func DeriveUniqueID(reference string) block.OperationID {
 	return deriveID(uniqueNamespace, reference)
+}
+
+// MayHaveForeignID reports whether the ID of a creation without unique may be one that derives from another reference, or that of a
+// reservation or a marker. They all share one key space, and an ID runs once.
+func MayHaveForeignID(creation *block.Operation) bool {
+	return uuid.UUID(creation.ID).Version() == customVersion && (creation.Reference == "" || creation.ID != DeriveCreationID(creation.Reference))
 }
 
 // DeriveShard returns the shard of an operation without a payer or a placement.
