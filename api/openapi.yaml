@@ -3816,7 +3816,7 @@ paths:
     post:
       description: |-
         The new token must be within the caller's scopes and payers, and must not outlive it.
-         It cannot exceed the caller's rate limit or have a revoked name. An admin token without payers or an expiry is exempt.
+         It shares the caller's rate limit, and cannot have a revoked name. An admin token without payers or an expiry is exempt.
       operationId: AdminService_CreateToken
       parameters:
         - in: header

@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
 	"github.com/pollard-pay/pollard/internal/platform/callserver"
@@ -146,7 +145,7 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 	call.ReadBody(c)
 	if err == nil {
 		c.caller = caller
-		err = c.admission.AdmitInline(admission.Token{Name: caller.Name, RateLimit: caller.RateLimit}, methodPolicy.class, request.HeaderBytes)
+		err = c.admission.AdmitInline(caller.GetAdmissionToken(), methodPolicy.class, request.HeaderBytes)
 	}
 	if err != nil {
 		c.refuse(err)

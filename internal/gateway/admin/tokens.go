@@ -24,6 +24,9 @@ import (
 // maxRevokedTokenNames is the number of later revocations after which a token is forgotten.
 const maxRevokedTokenNames = 256
 
+// maxCreatorLimits bounds the buckets that a call is counted in, beside its own.
+const maxCreatorLimits = 8
+
 // maxPayerRanges keeps the check of an operation's payer at ten comparisons.
 const maxPayerRanges = 1024
 
@@ -57,6 +60,10 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 	if limit := token.GetRateLimit(); caller.RateLimit != 0 && (limit == 0 || limit > caller.RateLimit) && !caller.IsUnrestricted() {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q has a rate limit, so rateLimit must be 1 to %d", caller.Name, caller.RateLimit)
 	}
+	creatorLimits := listCreatorLimits(caller)
+	if len(creatorLimits) > maxCreatorLimits {
+		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q shares the rate limits of %d creators, and can create no further token", caller.Name, maxCreatorLimits)
+	}
 	token.Hash = request.GetSecretHash()
 	if len(token.Hash) == 0 {
 		response.Secret, token.Hash = GenerateSecret()
@@ -66,9 +73,23 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 		if len(token.GetPayers()) == 0 && !request.GetToken().GetAllPayers() && chain.GetActiveVersion(config) >= version.V6 {
 			return false, connect.NewError(connect.CodeInvalidArgument, "payers is empty, expected at least one range, or allPayers for a token that may debit every account")
 		}
+		if chain.GetActiveVersion(config) >= version.V6 {
+			token.CreatorLimits = creatorLimits
+		}
 		return false, addToken(config, token, caller, request)
 	})
 	return response, err
+}
+
+// listCreatorLimits returns the rate limits that a token of caller shares.
+func listCreatorLimits(caller *auth.Caller) (limits []*wire.CreatorLimit) {
+	if caller.IsUnrestricted() {
+		return nil
+	}
+	for token := new(caller.GetAdmissionToken()); token != nil && token.RateLimit > 0; token = token.Creator {
+		limits = append(limits, &wire.CreatorLimit{Name: token.Name, RateLimit: token.RateLimit})
+	}
+	return limits
 }
 
 // addToken does nothing if config has token already.

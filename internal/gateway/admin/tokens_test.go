@@ -12,8 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func createReadToken(ctx context.Context, s *Service, name string, rateLimit uint64) error {
@@ -117,6 +119,27 @@ func TestTokenGetsAllPayersOnlyOnRequest(t *testing.T) {
 			if token.GetAllPayers() != (len(token.GetPayers()) == 0) || token.GetName() == "shop" && !test.isCreated {
 				t.Errorf("after the creation of %v, the list has %v", test.token, token)
 			}
+		}
+	}
+}
+
+func TestCreatedTokenRecordsTheLimitsOfItsCreators(t *testing.T) {
+	for activeVersion, expected := range map[uint32]string{version.V5: "", version.V6: "child 30 root 100 "} {
+		m, s := newModel(t, 1, 6, 3, 3)
+		m.view.Config.ActiveVersion = activeVersion
+		caller := &auth.Caller{
+			Grant: auth.NewGrant(&wire.TokenConfig{Scopes: []string{"token", "read"}}), Name: "child", RateLimit: 30,
+			Creator: &admission.Token{Name: "root", RateLimit: 100},
+		}
+		requireNoError(t, createReadToken(auth.WithCaller(t.Context(), caller), s, "shop", 30))
+		token, err := findMember(m.view.Config.GetTokens(), "token", "shop")
+		requireNoError(t, err)
+		actual := ""
+		for _, limit := range token.GetCreatorLimits() {
+			actual += fmt.Sprint(limit.GetName(), " ", limit.GetRateLimit(), " ")
+		}
+		if actual != expected {
+			t.Errorf("in version %d the creators are %q, expected %q", activeVersion, actual, expected)
 		}
 	}
 }

@@ -47,6 +47,8 @@ const (
 type Token struct {
 	Name      string
 	RateLimit uint64
+	// Creator, if not nil, is the token that has created this one, and whose rate it shares. Both then have a RateLimit.
+	Creator *Token
 }
 
 // bucket is a token bucket whose rate and size its user supplies. The zero value is full.
@@ -228,31 +230,6 @@ func (p *Policy) shouldShedOperations(now time.Time, payer *account, current del
 	return shouldShed
 }
 
-// AdmitReads takes count elements from the token's rate for class and returns 0, or takes none and returns the
-// time until the rate allows them. With isForced it always takes them.
-func (p *Policy) AdmitReads(now time.Time, token Token, class Class, count int, isForced bool) (retryAfter time.Duration) {
-	if token.RateLimit == 0 {
-		return 0
-	}
-	reads, rate := p.getAccount(token.Name).getReadBucket(class), float64(token.RateLimit)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	reads.refill(now, rate)
-	retryAfter = reads.computeWait(rate-float64(count), rate)
-	if retryAfter == 0 || isForced {
-		reads.deficit += float64(count)
-	}
-	return retryAfter
-}
-
-// ReturnRead undoes AdmitReads of one element, for a call that is refused after all.
-func (p *Policy) ReturnRead(token Token, class Class) {
-	reads := p.getAccount(token.Name).getReadBucket(class)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	reads.deficit = max(reads.deficit-1, 0)
-}
-
 // Decision admits the first Count operations of a batch. Cause and RetryAfter apply to the others.
 type Decision struct {
 	Count      int
@@ -263,18 +240,15 @@ type Decision struct {
 // AdmitOperations decides on a batch of count operations. extendPrefix returns the length of the shortest
 // prefix that has at least the given length and can be submitted without the rest.
 func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPrefix func(int) int) Decision {
-	payer, rate, decision := p.getAccount(token.Name), float64(token.RateLimit), Decision{Count: count}
+	payer, decision := p.getAccount(token.Name), Decision{Count: count}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if payer != p.lastPayer {
 		p.lastPayer, p.otherPaymentTime = payer, p.lastPaymentTime
 	}
 	p.lastPaymentTime = now
-	if rate > 0 {
-		payer.operations.refill(now, rate)
-		if available := rate - payer.operations.deficit; available < float64(count) {
-			decision = Decision{Count: extendPrefix(int(max(available, 0))), Cause: CauseTokenRate}
-		}
+	if available := p.findAvailableOperations(now, &token); available < float64(count) {
+		decision = Decision{Count: extendPrefix(int(max(available, 0))), Cause: CauseTokenRate}
 	}
 	if p.isSurging(now, payer) {
 		return Decision{Cause: CauseSurge, RetryAfter: retryAfterOverload}
@@ -284,12 +258,10 @@ func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPr
 	}
 	p.operationShedder.recordWork(now, &payer.operationLoad, float64(decision.Count))
 	p.surges.recordOperations(now, &payer.surge, decision.Count, p.hasOtherPayer(now, payer))
-	payer.operations.deficit += float64(decision.Count)
-	if rate == 0 {
+	if token.RateLimit == 0 {
 		payer.operations = bucket{}
-	} else if decision.Count < count {
-		decision.RetryAfter = payer.operations.computeWait(max(rate-float64(count-decision.Count), 0), rate)
 	}
+	decision.RetryAfter = p.takeOperations(&token, decision.Count, count-decision.Count)
 	return decision
 }
 

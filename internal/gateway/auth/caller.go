@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
@@ -28,6 +29,8 @@ type Caller struct {
 	Name      string
 	ID        block.CallerID
 	RateLimit uint64
+	// Creator is that of admission.Token.
+	Creator *admission.Token
 
 	// The remaining fields are zero unless the caller comes from an Authenticator.
 	authenticator *Authenticator
@@ -39,9 +42,17 @@ type Caller struct {
 
 func newCaller(authenticator *Authenticator, token *wire.TokenConfig, id block.CallerID) *Caller {
 	c := &Caller{Grant: NewGrant(token), Name: token.GetName(), ID: id, RateLimit: token.GetRateLimit(), authenticator: authenticator, token: token}
+	for _, limit := range slices.Backward(token.GetCreatorLimits()) {
+		c.Creator = &admission.Token{Name: limit.GetName(), RateLimit: limit.GetRateLimit(), Creator: c.Creator}
+	}
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	context.AfterFunc(c.lifetime, authenticator.onCallerEnd)
 	return c
+}
+
+// GetAdmissionToken returns the identity under which the caller's calls are admitted.
+func (c *Caller) GetAdmissionToken() admission.Token {
+	return admission.Token{Name: c.Name, RateLimit: c.RateLimit, Creator: c.Creator}
 }
 
 // CallerKey is the context key of the *Caller.

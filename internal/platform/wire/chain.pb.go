@@ -1321,7 +1321,10 @@ type TokenConfig struct {
 	// The accounts that the token may debit or control, in ascending order. Empty means all.
 	Payers []*AccountRange `protobuf:"bytes,5,rep,name=payers,proto3" json:"payers,omitempty"`
 	// In Unix microseconds. 0 means never.
-	ExpiresAt     int64 `protobuf:"varint,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// From cluster version 6 on: the token that has created this one, its creator and so on, as far as their rate limits bind them.
+	// This token's calls count against each of those limits too, also after that token's revocation.
+	CreatorLimits []*CreatorLimit `protobuf:"bytes,7,rep,name=creator_limits,json=creatorLimits,proto3" json:"creator_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1401,66 @@ func (x *TokenConfig) GetExpiresAt() int64 {
 	return 0
 }
 
+func (x *TokenConfig) GetCreatorLimits() []*CreatorLimit {
+	if x != nil {
+		return x.CreatorLimits
+	}
+	return nil
+}
+
+// CreatorLimit has the name and the rate_limit of a TokenConfig.
+type CreatorLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RateLimit     uint64                 `protobuf:"varint,2,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreatorLimit) Reset() {
+	*x = CreatorLimit{}
+	mi := &file_chain_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreatorLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreatorLimit) ProtoMessage() {}
+
+func (x *CreatorLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreatorLimit.ProtoReflect.Descriptor instead.
+func (*CreatorLimit) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CreatorLimit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreatorLimit) GetRateLimit() uint64 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
+}
+
 // AccountRange has the account IDs from first to last, inclusive.
 type AccountRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1409,7 +1472,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1484,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1497,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1464,7 +1527,7 @@ type ClockRecord struct {
 
 func (x *ClockRecord) Reset() {
 	*x = ClockRecord{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1539,7 @@ func (x *ClockRecord) String() string {
 func (*ClockRecord) ProtoMessage() {}
 
 func (x *ClockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1552,7 @@ func (x *ClockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
 func (*ClockRecord) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClockRecord) GetTimestamp() uint64 {
@@ -1522,7 +1585,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1597,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1610,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{15}
+	return file_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1636,7 +1699,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1711,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1724,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{16}
+	return file_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForcedRecovery) GetLostNames() []string {
@@ -1701,7 +1764,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1776,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1789,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{17}
+	return file_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1776,7 +1839,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1851,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1864,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{18}
+	return file_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1831,7 +1894,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[19]
+	mi := &file_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1906,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[19]
+	mi := &file_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1919,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{19}
+	return file_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1892,7 +1955,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[20]
+	mi := &file_chain_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1967,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[20]
+	mi := &file_chain_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1980,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{20}
+	return file_chain_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -2062,7 +2125,7 @@ const file_chain_proto_rawDesc = "" +
 	"\fswap_version\x18\x04 \x01(\x04R\vswapVersion\x12,\n" +
 	"\x11automatic_version\x18\x8c\x01 \x01(\x04R\x10automaticVersion\x12(\n" +
 	"\x0frepair_replicas\x18\x8d\x01 \x03(\tR\x0erepairReplicas\x12(\n" +
-	"\x0fhistory_holders\x18\x8e\x01 \x03(\tR\x0ehistoryHolders\"\xbf\x01\n" +
+	"\x0fhistory_holders\x18\x8e\x01 \x03(\tR\x0ehistoryHolders\"\x82\x02\n" +
 	"\vTokenConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
@@ -2071,7 +2134,12 @@ const file_chain_proto_rawDesc = "" +
 	"rate_limit\x18\x04 \x01(\x04R\trateLimit\x122\n" +
 	"\x06payers\x18\x05 \x03(\v2\x1a.pollard.wire.AccountRangeR\x06payers\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x06 \x01(\x03R\texpiresAt\"8\n" +
+	"expires_at\x18\x06 \x01(\x03R\texpiresAt\x12A\n" +
+	"\x0ecreator_limits\x18\a \x03(\v2\x1a.pollard.wire.CreatorLimitR\rcreatorLimits\"A\n" +
+	"\fCreatorLimit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\x02 \x01(\x04R\trateLimit\"8\n" +
 	"\fAccountRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"?\n" +
@@ -2129,7 +2197,7 @@ func file_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_chain_proto_goTypes = []any{
 	(Presence)(0),                 // 0: pollard.wire.Presence
 	(*Genesis)(nil),               // 1: pollard.wire.Genesis
@@ -2145,19 +2213,20 @@ var file_chain_proto_goTypes = []any{
 	(*ProverConfig)(nil),          // 11: pollard.wire.ProverConfig
 	(*Placement)(nil),             // 12: pollard.wire.Placement
 	(*TokenConfig)(nil),           // 13: pollard.wire.TokenConfig
-	(*AccountRange)(nil),          // 14: pollard.wire.AccountRange
-	(*ClockRecord)(nil),           // 15: pollard.wire.ClockRecord
-	(*Command)(nil),               // 16: pollard.wire.Command
-	(*ForcedRecovery)(nil),        // 17: pollard.wire.ForcedRecovery
-	(*EpochClaim)(nil),            // 18: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 19: pollard.wire.BlockList
-	(*BlockID)(nil),               // 20: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 21: pollard.wire.ConfigChange
-	nil,                           // 22: pollard.wire.Config.ShardLeaderZonesEntry
-	nil,                           // 23: pollard.wire.ShardRepairs.TipNumbersEntry
-	(*Generation)(nil),            // 24: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 25: pollard.wire.HistoryConfig
-	(*Seal)(nil),                  // 26: pollard.wire.Seal
+	(*CreatorLimit)(nil),          // 14: pollard.wire.CreatorLimit
+	(*AccountRange)(nil),          // 15: pollard.wire.AccountRange
+	(*ClockRecord)(nil),           // 16: pollard.wire.ClockRecord
+	(*Command)(nil),               // 17: pollard.wire.Command
+	(*ForcedRecovery)(nil),        // 18: pollard.wire.ForcedRecovery
+	(*EpochClaim)(nil),            // 19: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 20: pollard.wire.BlockList
+	(*BlockID)(nil),               // 21: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 22: pollard.wire.ConfigChange
+	nil,                           // 23: pollard.wire.Config.ShardLeaderZonesEntry
+	nil,                           // 24: pollard.wire.ShardRepairs.TipNumbersEntry
+	(*Generation)(nil),            // 25: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 26: pollard.wire.HistoryConfig
+	(*Seal)(nil),                  // 27: pollard.wire.Seal
 }
 var file_chain_proto_depIdxs = []int32{
 	2,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
@@ -2167,30 +2236,31 @@ var file_chain_proto_depIdxs = []int32{
 	11, // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
 	12, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
 	13, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	24, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	25, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	25, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	26, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
 	8,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	22, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	23, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
 	7,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
-	26, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
+	27, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
 	6,  // 13: pollard.wire.Config.assets:type_name -> pollard.wire.AssetConfig
 	5,  // 14: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
 	4,  // 15: pollard.wire.Config.block_losses:type_name -> pollard.wire.BlockLoss
-	23, // 16: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
+	24, // 16: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
 	0,  // 17: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
 	0,  // 18: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
-	14, // 19: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	18, // 20: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	21, // 21: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	17, // 22: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
-	19, // 23: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	20, // 24: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	3,  // 25: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 19: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	14, // 20: pollard.wire.TokenConfig.creator_limits:type_name -> pollard.wire.CreatorLimit
+	19, // 21: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	22, // 22: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	18, // 23: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
+	20, // 24: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	21, // 25: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	3,  // 26: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -2200,7 +2270,7 @@ func file_chain_proto_init() {
 	}
 	file_history_proto_init()
 	file_chain_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chain_proto_msgTypes[15].OneofWrappers = []any{
+	file_chain_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
@@ -2213,7 +2283,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

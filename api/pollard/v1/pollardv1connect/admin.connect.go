@@ -188,7 +188,7 @@ var (
 // AdminServiceClient is a client for the pollard.v1.AdminService service.
 type AdminServiceClient interface {
 	// The new token must be within the caller's scopes and payers, and must not outlive it.
-	// It cannot exceed the caller's rate limit or have a revoked name. An admin token without payers or an expiry is exempt.
+	// It shares the caller's rate limit, and cannot have a revoked name. An admin token without payers or an expiry is exempt.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
@@ -248,7 +248,7 @@ func NewAdminServiceClient(client *connect.Client) AdminServiceClient {
 // AdminServiceHandler is an implementation of the pollard.v1.AdminService service.
 type AdminServiceHandler interface {
 	// The new token must be within the caller's scopes and payers, and must not outlive it.
-	// It cannot exceed the caller's rate limit or have a revoked name. An admin token without payers or an expiry is exempt.
+	// It shares the caller's rate limit, and cannot have a revoked name. An admin token without payers or an expiry is exempt.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last

@@ -1,0 +1,33 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestTokensShareTheRateOfTheirCreators(t *testing.T) {
+	getWait := func() time.Duration { return 0 }
+	policy, now := NewPolicy(1<<30, 64, Meter{GetCoreWait: getWait, GetProverWait: getWait}), time.Unix(1000, 0)
+	root := Token{Name: "root", RateLimit: 100}
+	// sendAll returns the operations and the reads that ten new tokens of creator are allowed at once.
+	sendAll := func(creator *Token) (operationCount, readCount int) {
+		for index := range 10 {
+			token := Token{Name: fmt.Sprint(creator.Name, index), RateLimit: creator.RateLimit, Creator: creator}
+			decision := policy.AdmitOperations(now, token, 20, func(count int) int { return count })
+			if (decision.RetryAfter > 0) != (decision.Count < 20) {
+				t.Errorf("the decision is %+v, expected a delay exactly with a refusal", decision)
+			}
+			if operationCount += decision.Count; policy.AdmitReads(now, token, ClassLookup, 10, false) == 0 {
+				readCount += 10
+			}
+		}
+		return operationCount, readCount
+	}
+	if operationCount, readCount := sendAll(&Token{Name: "child", RateLimit: 30, Creator: &root}); operationCount != 30 || readCount != 30 {
+		t.Errorf("the tokens of a creator with a rate of 30 get %d operations and %d reads", operationCount, readCount)
+	}
+	if operationCount, readCount := sendAll(&root); operationCount != 70 || readCount != 70 {
+		t.Errorf("the root's other tokens get %d operations and %d reads, expected the remaining 70", operationCount, readCount)
+	}
+}
