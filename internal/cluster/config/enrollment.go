@@ -20,6 +20,10 @@ import (
 // it has overwritten, newest first. A directory of an earlier release has no such file.
 const enrollmentFile = "enrollment"
 
+// issuedDirectory, beside the authority's key, has a copy of each name's enrollmentFile. So the next config directory of a name
+// also supersedes one that was never registered and has been moved or deleted.
+const issuedDirectory = "issued"
+
 // Enrollment is what the chain records of a config directory's credentials.
 type Enrollment struct {
 	// ID is empty if an earlier release has issued the certificate.
@@ -95,9 +99,20 @@ func (c *Cluster) startEnrollment(name string, role wire.Role) (id string, publi
 	if err != nil {
 		return "", nil, err
 	}
+	recordDirectory := c.GetPath(authorityDirectory, issuedDirectory, name)
+	recorded, err := readEnrollmentIDs(recordDirectory)
+	if err != nil {
+		return "", nil, err
+	}
 	id = pki.GenerateEnrollmentID()
-	if err := datadir.WriteFile(filepath.Join(directory, enrollmentFile), []byte(strings.Join(append([]string{id}, superseded...), "\n")+"\n")); err != nil || role != wire.RoleProver {
-		return id, nil, err
+	ids := slices.Concat([]string{id}, slices.DeleteFunc(recorded, func(other string) bool { return slices.Contains(superseded, other) }), superseded)
+	for _, parent := range []string{recordDirectory, directory} {
+		if err := datadir.WriteFile(filepath.Join(parent, enrollmentFile), []byte(strings.Join(ids, "\n")+"\n")); err != nil {
+			return "", nil, err
+		}
+	}
+	if role != wire.RoleProver {
+		return id, nil, nil
 	}
 	publicKey, encoded, err := pki.GenerateProverKey(id)
 	if err != nil {

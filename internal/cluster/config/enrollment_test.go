@@ -73,3 +73,18 @@ func TestRunningProcessKeepsItsCertificateIfARenewalDropsTheID(t *testing.T) {
 	_, err = credentials.Reload()
 	requireNoError(t, err)
 }
+
+func TestReplacementListsTheEnrollmentOfADeletedDirectory(t *testing.T) {
+	c := createTestCluster(t)
+	process := c.FindProcess("node-1")
+	registeredID := loadEnrollment(t, process).ID
+	_, err := c.IssueProcess(&process.Member, nil)
+	requireNoError(t, err)
+	expected := []string{loadEnrollment(t, process).ID, registeredID}
+	requireNoError(t, os.RemoveAll(process.Directory))
+	_, err = c.IssueProcess(&process.Member, nil)
+	requireNoError(t, err)
+	if actual := loadEnrollment(t, process).SupersededIDs; !slices.Equal(actual, expected) {
+		t.Errorf("the new directory supersedes %v, expected %v", actual, expected)
+	}
+}

@@ -18,7 +18,8 @@ func TestTokensShareTheRateOfTheirCreators(t *testing.T) {
 			if (decision.RetryAfter > 0) != (decision.Count < 20) {
 				t.Errorf("the decision is %+v, expected a delay exactly with a refusal", decision)
 			}
-			if operationCount += decision.Count; policy.AdmitReads(now, token, ClassLookup, 10, false) == 0 {
+			operationCount += decision.Count
+			if policy.AdmitReads(now, token, ClassLookup, 10, false) == 0 {
 				readCount += 10
 			}
 		}
