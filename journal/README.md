@@ -191,6 +191,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A payment sent after a closure's final receipt could arrive](payment-after-final-closure.md)
 - [A rate-limited resend overtook accepted transfers that a failover had dropped](rate-limited-resend-overtakes.md)
 - [A read showed a closure that a leader could still miss](read-shows-unconfirmed-closure.md)
+- [A stale leader reported an ended ID as accepted](ended-id-reported-pending.md)
 - [A rejection showed a closure that a leader had not seen](rejection-shows-unconfirmed-closure.md)
 - [A node with a stale view refused permanently](stale-node-refuses-permanently.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)

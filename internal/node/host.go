@@ -159,6 +159,8 @@ func (h *host) postMessage(from string, message proto.Message) {
 // isShort reports whether handling message takes only microseconds.
 func isShort(message proto.Message) bool {
 	switch message := message.(type) {
+	case *wire.EpochProbe:
+		return true
 	case *wire.ForwardRequest:
 		return len(message.GetOperations()) <= maxShortForwardBytes
 	case *wire.LookupRequest:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/congestion"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
@@ -70,11 +71,17 @@ func (n *Node) createRoutes() {
 			Name: n.options.Name, Incarnation: n.incarnation, Shard: block.ShardID(shard), Loop: loop, Network: n.network,
 			Chain: n.ordering, Heights: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking, Meter: n.forwardMeter,
 			GetStepDelay: n.ordering.GetStepDelay, ListImpairedNodes: func() []string { return n.monitor.GetCondition().ImpairedNodes },
-			OnOverload: func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
+			ReadConfirmedView: n.readConfirmedView,
+			OnOverload:        func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
 		})
 		loop.routers, n.routes = append(loop.routers, created), append(n.routes, route{loop, created})
 	}
 	n.linking = linking.Routes{ShardCount: len(n.routes), GetTime: n.loop.Now, AfterFunc: n.loop.AfterFunc, Route: n.routeOperations, LookUpIn: n.lookUpIn}
+}
+
+// readConfirmedView is router.Options.ReadConfirmedView.
+func (n *Node) readConfirmedView(done func(*chain.View, error)) {
+	n.ordering.ReadIndex(func(_ block.Height, err error) { done(n.ordering.View(), err) })
 }
 
 func (l *routingLoop) applyUpdate(update *client.Update) bool {

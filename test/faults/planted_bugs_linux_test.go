@@ -41,7 +41,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "FinalReceiptBeforeCommit",
 		edits: []edit{
-			{"shard/router/submit.go", "if current.options.Wait == receipt.WaitOutcome {", "if current.options.Wait == receipt.WaitOutcome { answer.MarkOrdered(r.status.Height)"},
+			{"shard/router/confirmation.go", "r.queueUpdate(current, position, &slot.pending)", "early := slot.pending; early.MarkOrdered(r.status.Height); r.queueUpdate(current, position, &early)"},
 		},
 		scenario: "KillAll", expected: "violations of rule finality",
 	},

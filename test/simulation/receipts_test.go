@@ -41,8 +41,10 @@ type timedReceipt struct {
 func (m *model) checkAttempt(current *attempt, siblings []*attempt) error {
 	for _, answer := range current.receipts {
 		isChecked, err := m.checkPartlyLost(current.operation.Key(), answer.Receipt)
-		switch status := answer.Status; {
+		switch status, ordered := answer.Status, m.records[current.operation.Key()]; {
 		case isChecked:
+		case status.IsPending() && ordered != nil && ordered.entry.Height <= current.knownHeight:
+			err = fmt.Errorf("P4: reported pending, although the key was ordered at height %d", ordered.entry.Height)
 		case status == receipt.StatusRefused:
 			err = m.checkRefusal(current, answer.Receipt, siblings)
 		case status == receipt.StatusNotFound:

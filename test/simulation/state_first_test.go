@@ -337,7 +337,10 @@ func TestCopyBetweenRegionsTakesLargerChunks(t *testing.T) {
 	}
 	if err := c.run(func() {
 		c.requireRecovery()
-		c.growHistory()
+		// The scale rises by one for each 8 chunks, so the store must last for several such steps.
+		for range 4 {
+			c.growHistory()
+		}
 		c.emptyReplica(c.listReplicas(0)[2])
 		c.requireRecovery()
 	}); err != nil {

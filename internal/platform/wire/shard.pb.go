@@ -299,7 +299,9 @@ type BlockBody struct {
 	Body                    []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	RequiresAcknowledgement bool                   `protobuf:"varint,3,opt,name=requires_acknowledgement,json=requiresAcknowledgement,proto3" json:"requires_acknowledgement,omitempty"`
 	// The encoded header, unless this answers a BodyRequest.
-	Header        []byte `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
+	Header []byte `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
+	// From cluster version 6 on, the epoch of the leader that requires the acknowledgement. An adopted body has an earlier one.
+	LeaderEpoch   uint64 `protobuf:"varint,5,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *BlockBody) GetHeader() []byte {
 		return x.Header
 	}
 	return nil
+}
+
+func (x *BlockBody) GetLeaderEpoch() uint64 {
+	if x != nil {
+		return x.LeaderEpoch
+	}
+	return 0
 }
 
 // AdoptedBlockRequest asks for unordered blocks with their headers.
@@ -1318,9 +1327,12 @@ type ForwardReply struct {
 	NeedsRenewal bool `protobuf:"varint,6,opt,name=needs_renewal,json=needsRenewal,proto3" json:"needs_renewal,omitempty"`
 	// From cluster version 5 on, replies to further forwards may follow one with only updates. Each has two values here: the
 	// number of its updates, which follow those of its predecessor, and the difference of its id from id.
-	LaterReplies  []int64 `protobuf:"varint,7,rep,packed,name=later_replies,json=laterReplies,proto3" json:"later_replies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaterReplies []int64 `protobuf:"varint,7,rep,packed,name=later_replies,json=laterReplies,proto3" json:"later_replies,omitempty"`
+	// No leader has proposed a block of this epoch from this number on. It is 0 if the sender knows of a later epoch, and before
+	// cluster version 6.
+	FirstUnproposedNumber uint64 `protobuf:"varint,8,opt,name=first_unproposed_number,json=firstUnproposedNumber,proto3" json:"first_unproposed_number,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ForwardReply) Reset() {
@@ -1402,6 +1414,151 @@ func (x *ForwardReply) GetLaterReplies() []int64 {
 	return nil
 }
 
+func (x *ForwardReply) GetFirstUnproposedNumber() uint64 {
+	if x != nil {
+		return x.FirstUnproposedNumber
+	}
+	return 0
+}
+
+// EpochProbe asks a replica for the newest epoch that it knows of. It exists from cluster version 6 on.
+type EpochProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochProbe) Reset() {
+	*x = EpochProbe{}
+	mi := &file_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochProbe) ProtoMessage() {}
+
+func (x *EpochProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochProbe.ProtoReflect.Descriptor instead.
+func (*EpochProbe) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *EpochProbe) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *EpochProbe) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EpochProbe) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// EpochProbeReply answers the EpochProbe with incarnation and sequence.
+type EpochProbeReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ConfigVersion uint64                 `protobuf:"varint,5,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochProbeReply) Reset() {
+	*x = EpochProbeReply{}
+	mi := &file_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochProbeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochProbeReply) ProtoMessage() {}
+
+func (x *EpochProbeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochProbeReply.ProtoReflect.Descriptor instead.
+func (*EpochProbeReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EpochProbeReply) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *EpochProbeReply) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EpochProbeReply) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *EpochProbeReply) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochProbeReply) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
 // LookupRequest asks a replica about keys.
 type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1421,7 +1578,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1590,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1603,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupRequest) GetShard() uint32 {
@@ -1517,7 +1674,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1686,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1699,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupReply) GetShard() uint32 {
@@ -1601,7 +1758,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1770,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1783,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueryRequest) GetShard() uint32 {
@@ -1675,7 +1832,7 @@ type ReadCancellation struct {
 
 func (x *ReadCancellation) Reset() {
 	*x = ReadCancellation{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1844,7 @@ func (x *ReadCancellation) String() string {
 func (*ReadCancellation) ProtoMessage() {}
 
 func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1857,7 @@ func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCancellation.ProtoReflect.Descriptor instead.
 func (*ReadCancellation) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadCancellation) GetShard() uint32 {
@@ -1730,7 +1887,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1899,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1912,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QueryReply) GetShard() uint32 {
@@ -1797,7 +1954,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1966,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1979,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportRequest) GetId() uint64 {
@@ -1850,7 +2007,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2019,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2032,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportReply) GetId() uint64 {
@@ -1935,7 +2092,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2104,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2117,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -2116,7 +2273,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2285,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2298,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ActivityReport) GetFirstSecond() int64 {
@@ -2172,7 +2329,7 @@ type ActivitySecond struct {
 
 func (x *ActivitySecond) Reset() {
 	*x = ActivitySecond{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2341,7 @@ func (x *ActivitySecond) String() string {
 func (*ActivitySecond) ProtoMessage() {}
 
 func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2354,7 @@ func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySecond.ProtoReflect.Descriptor instead.
 func (*ActivitySecond) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ActivitySecond) GetSecond() int64 {
@@ -2266,12 +2423,13 @@ const file_shard_proto_rawDesc = "" +
 	"\frefused_hash\x18\x0e \x01(\fR\vrefusedHash\x12\x18\n" +
 	"\aproblem\x18\x0f \x01(\tR\aproblem\x124\n" +
 	"\x16missing_history_number\x18\x10 \x01(\x04R\x14missingHistoryNumber\x12-\n" +
-	"\x13is_node_catching_up\x18\x11 \x01(\bR\x10isNodeCatchingUp\"\x88\x01\n" +
+	"\x13is_node_catching_up\x18\x11 \x01(\bR\x10isNodeCatchingUp\"\xab\x01\n" +
 	"\tBlockBody\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x129\n" +
 	"\x18requires_acknowledgement\x18\x03 \x01(\bR\x17requiresAcknowledgement\x12\x16\n" +
-	"\x06header\x18\x04 \x01(\fR\x06header\"P\n" +
+	"\x06header\x18\x04 \x01(\fR\x06header\x12!\n" +
+	"\fleader_epoch\x18\x05 \x01(\x04R\vleaderEpoch\"P\n" +
 	"\x13AdoptedBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rheader_hashes\x18\x02 \x03(\fR\fheaderHashes\"h\n" +
@@ -2356,7 +2514,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0etimeout_micros\x18\x12 \x01(\x03R\rtimeoutMicros\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x13 \x01(\bR\tisRenewal\x12%\n" +
-	"\x0elater_forwards\x18\x14 \x03(\x03R\rlaterForwards\"\xdd\x01\n" +
+	"\x0elater_forwards\x18\x14 \x03(\x03R\rlaterForwards\"\x95\x02\n" +
 	"\fForwardReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
@@ -2364,7 +2522,19 @@ const file_shard_proto_rawDesc = "" +
 	"\vdestination\x18\x04 \x01(\tR\vdestination\x12!\n" +
 	"\fneeds_resend\x18\x05 \x01(\bR\vneedsResend\x12#\n" +
 	"\rneeds_renewal\x18\x06 \x01(\bR\fneedsRenewal\x12#\n" +
-	"\rlater_replies\x18\a \x03(\x03R\flaterReplies\"\xd9\x01\n" +
+	"\rlater_replies\x18\a \x03(\x03R\flaterReplies\x126\n" +
+	"\x17first_unproposed_number\x18\b \x01(\x04R\x15firstUnproposedNumber\"`\n" +
+	"\n" +
+	"EpochProbe\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa2\x01\n" +
+	"\x0fEpochProbeReply\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xd9\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
@@ -2447,7 +2617,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_shard_proto_goTypes = []any{
 	(*NodeHeartbeat)(nil),       // 0: pollard.wire.NodeHeartbeat
 	(*ReplicaStatus)(nil),       // 1: pollard.wire.ReplicaStatus
@@ -2465,30 +2635,32 @@ var file_shard_proto_goTypes = []any{
 	(*StoreChunk)(nil),          // 13: pollard.wire.StoreChunk
 	(*ForwardRequest)(nil),      // 14: pollard.wire.ForwardRequest
 	(*ForwardReply)(nil),        // 15: pollard.wire.ForwardReply
-	(*LookupRequest)(nil),       // 16: pollard.wire.LookupRequest
-	(*LookupReply)(nil),         // 17: pollard.wire.LookupReply
-	(*QueryRequest)(nil),        // 18: pollard.wire.QueryRequest
-	(*ReadCancellation)(nil),    // 19: pollard.wire.ReadCancellation
-	(*QueryReply)(nil),          // 20: pollard.wire.QueryReply
-	(*ReportRequest)(nil),       // 21: pollard.wire.ReportRequest
-	(*ReportReply)(nil),         // 22: pollard.wire.ReportReply
-	(*ReplicaReport)(nil),       // 23: pollard.wire.ReplicaReport
-	(*ActivityReport)(nil),      // 24: pollard.wire.ActivityReport
-	(*ActivitySecond)(nil),      // 25: pollard.wire.ActivitySecond
-	(*BlockList)(nil),           // 26: pollard.wire.BlockList
-	(*ShardQuery)(nil),          // 27: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),         // 28: pollard.wire.ShardAnswer
-	(*StorageReport)(nil),       // 29: pollard.wire.StorageReport
+	(*EpochProbe)(nil),          // 16: pollard.wire.EpochProbe
+	(*EpochProbeReply)(nil),     // 17: pollard.wire.EpochProbeReply
+	(*LookupRequest)(nil),       // 18: pollard.wire.LookupRequest
+	(*LookupReply)(nil),         // 19: pollard.wire.LookupReply
+	(*QueryRequest)(nil),        // 20: pollard.wire.QueryRequest
+	(*ReadCancellation)(nil),    // 21: pollard.wire.ReadCancellation
+	(*QueryReply)(nil),          // 22: pollard.wire.QueryReply
+	(*ReportRequest)(nil),       // 23: pollard.wire.ReportRequest
+	(*ReportReply)(nil),         // 24: pollard.wire.ReportReply
+	(*ReplicaReport)(nil),       // 25: pollard.wire.ReplicaReport
+	(*ActivityReport)(nil),      // 26: pollard.wire.ActivityReport
+	(*ActivitySecond)(nil),      // 27: pollard.wire.ActivitySecond
+	(*BlockList)(nil),           // 28: pollard.wire.BlockList
+	(*ShardQuery)(nil),          // 29: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),         // 30: pollard.wire.ShardAnswer
+	(*StorageReport)(nil),       // 31: pollard.wire.StorageReport
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.NodeHeartbeat.replicas:type_name -> pollard.wire.ReplicaStatus
-	26, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
-	27, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
-	28, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
-	23, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
-	29, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
-	24, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
-	25, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
+	28, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
+	29, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
+	30, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
+	25, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
+	31, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
+	26, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
+	27, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -2504,14 +2676,14 @@ func file_shard_proto_init() {
 	file_chain_proto_init()
 	file_history_proto_init()
 	file_query_proto_init()
-	file_shard_proto_msgTypes[23].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,9 @@ type Run struct {
 	hasConflicted bool
 }
 
+// GetLastNumber returns the number of the run's last block.
+func (r *Run) GetLastNumber() block.Number { return r.last }
+
 // submitter proposes blocks once they are proven and durable, in order.
 type submitter struct {
 	env     *environment

@@ -225,6 +225,7 @@ func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
 	}
 	if message.GetRequiresAcknowledgement() {
 		c.repairer.isStoreNew = false
+		c.env.acknowledgedEpoch = max(c.env.acknowledgedEpoch, block.Epoch(message.GetLeaderEpoch()))
 	}
 	c.cache.add(received)
 	c.storage.saveBody(received.bodyHash, received.body, func() {

@@ -97,6 +97,8 @@ func (d *downloader) computeChunkScale(source string) uint32 {
 	if chain.GetActiveVersion(d.env.view.Config) < version.V5 {
 		return 0
 	}
+	// A node that has just started may not have measured the round trip when its download began.
+	d.env.CopyWindow.SetRoundTrip(source, 2*d.env.Monitor.GetMember(source, d.env.Shard).Allowance)
 	return uint32(d.env.CopyWindow.ComputeChunkScale(source))
 }
 

@@ -26,6 +26,8 @@ type environment struct {
 	inbox       []block.InboxSegment
 	inboxCursor uint64
 	inboxWindow *query.InboxWindow
+	// acknowledgedEpoch is that of the newest leader for which the replica has saved a body. It may be above the view's.
+	acknowledgedEpoch block.Epoch
 
 	// voters and learners follow the placement, and include own. learners include its history holders. All are as of the last step of the election.
 	own              peers.Member

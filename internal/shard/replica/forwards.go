@@ -68,12 +68,13 @@ func (t *leadership) executeEarlyForwards() {
 }
 
 // sendReplies lets consecutive replies to one router share a message.
-func (t *leadership) sendReplies(replies []leader.Reply) {
+func (t *leadership) sendReplies(replies []leader.Reply, firstUnproposedNumber block.Number) {
 	mayShare := chain.GetActiveVersion(t.env.view.Config) >= version.V5
 	for len(replies) > 0 {
 		first := &replies[0]
 		message := &wire.ForwardReply{
 			Shard: uint32(t.env.Shard), Id: first.Forward.ID, Destination: first.Forward.Origin, NeedsResend: first.NeedsResend, NeedsRenewal: first.NeedsRenewal,
+			FirstUnproposedNumber: uint64(firstUnproposedNumber),
 		}
 		updates := append(t.updateBuffer[:0], first.Updates...)
 		for replies = replies[1:]; mayShare && len(replies) > 0 && canShareMessage(first, &replies[0], len(updates)); replies = replies[1:] {

@@ -24,7 +24,7 @@ func (t *leadership) step(expected *epochState, call func(*leader.Leader)) {
 	ready := expected.leader.TakeReady()
 	t.env.Loop.RecordWork(ready.Work)
 	t.env.Metrics.recordRefusals(&ready.RefusalCounts)
-	t.sendReplies(ready.Replies)
+	t.sendReplies(ready.Replies, t.getFirstUnproposedNumber(expected))
 	if ready.Refusal != nil {
 		t.resignForRefusal(ready.Refusal)
 		return
@@ -113,6 +113,7 @@ func (t *leadership) advanceBlocks(current *epochState, ready *leader.Ready) {
 		t.copyBlock(current, next)
 	}
 	for _, run := range ready.Runs {
+		current.proposedNumber = max(current.proposedNumber, run.GetLastNumber())
 		env.Chain.Propose(run.Command, func(err error) {
 			if errors.Is(err, chain.ErrInvalidProof) {
 				env.Logger.Warn("orderers refused a proof; proving the blocks again", "error", err)
@@ -132,6 +133,9 @@ func (t *leadership) copyBlock(current *epochState, next leader.Copy) {
 	cached := newSealedBlock(new(*header), next.Block.EncodedBody)
 	t.cache.add(cached)
 	message := cached.newMessage(true)
+	if t.env.hasEpochProbes() {
+		message.LeaderEpoch = uint64(current.epoch)
+	}
 	for _, name := range next.Recipients {
 		if name != t.env.Name {
 			t.env.Network.SendBulk(name, message)

@@ -43,6 +43,8 @@ type leadership struct {
 // epochState is the state of one epoch in which this replica leads.
 type epochState struct {
 	epoch block.Epoch
+	// proposedNumber is the last block that this leader or an earlier one may have proposed.
+	proposedNumber block.Number
 	// leader is nil until the standby has reached the last adopted block. isStarting is set while it is being created.
 	leader     *leader.Leader
 	isStarting bool
@@ -100,7 +102,7 @@ func (t *leadership) enterEpoch() {
 		env.Logger.Info("leading", "epoch", status.Epoch, "number", status.Number, "adopted_blocks", len(status.Adopted))
 		env.Metrics.elections.Inc()
 		env.Metrics.adoptedBlocks.Add(float64(len(status.Adopted)))
-		t.current = &epochState{epoch: status.Epoch, waitTick: env.ticks}
+		t.current = &epochState{epoch: status.Epoch, waitTick: env.ticks, proposedNumber: status.Number + block.Number(len(status.Adopted))}
 		hashes := make([]block.Hash, len(status.Adopted))
 		for index, id := range status.Adopted {
 			hashes[index] = id.Hash

@@ -174,6 +174,8 @@ func (r *Replica) HandleMessage(from string, message proto.Message) {
 	switch message := message.(type) {
 	case *wire.ForwardRequest:
 		r.leadership.handleForwardRequest(from, message)
+	case *wire.EpochProbe:
+		r.env.answerEpochProbe(from, message)
 	case *wire.ForwardLossNotice:
 		r.leadership.handleForwardLossNotice()
 	case *wire.LookupRequest:

@@ -52,8 +52,9 @@ func (r *Router) canJoinBatch(current *submission, operationCount int) bool {
 		request.GetCaller() == options.Caller && request.GetAdmin() == options.Admin && request.GetTreasuryOnly() == options.TreasuryOnly
 }
 
-// FlushForwards sends the forwards that wait for others. It must be called at the end of each task that has called the router.
+// FlushForwards sends the forwards that wait for others, and their probe. It must be called at the end of each task that has called the router.
 func (r *Router) FlushForwards() {
+	r.maybeProbeReplicas()
 	batch := &r.batch
 	if batch.request == nil {
 		return

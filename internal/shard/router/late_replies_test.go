@@ -27,6 +27,7 @@ func newSlowLeader() *slowLeader {
 	s := &slowLeader{scheduler: simulator.NewScheduler(1)}
 	s.Router = New(Options{Incarnation: 2, Loop: s.scheduler.NewProcess().NewLoop(""), Network: &s.network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	s.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	confirmAllReceipts(s.Router)
 	return s
 }
 

@@ -2,7 +2,8 @@
 // and retries them through failures.
 //
 // A leader answers a forward only once, with a pending receipt that names a block. The router then
-// watches the chain for that block, so the outcome reaches the caller even if the leader has died.
+// watches the chain for that block, so the outcome reaches the caller even if the leader has died. The caller gets the
+// pending receipt itself only once that is confirmed: see confirmation.go.
 //
 // Every function in this package runs on Options.Loop.
 package router
@@ -48,6 +49,8 @@ type Options struct {
 	Network     wire.Network
 	Chain       *client.Client
 	Logger      *slog.Logger
+	// ReadConfirmedView calls done, on any loop, with a view that includes everything that was ordered before the call.
+	ReadConfirmedView func(done func(*chain.View, error))
 	// StartTicking asks for calls of Tick, until that returns false.
 	StartTicking func()
 	// ListImpairedNodes returns the nodes that reads should try last.
@@ -97,9 +100,12 @@ type Router struct {
 	directReplyTime, directLookupReplyTime time.Time
 	lossNoticeTime                         time.Time
 	// watches are the blocks that pending receipts name.
-	watches []*watch
+	watches   []*watch
+	confirmer confirmer
 	// replyBuffer holds a decoded reply, and updateBuffer the updates for one delivery.
 	replyBuffer, updateBuffer []receipt.Update
+	// firstUnproposedNumber is that of the ForwardReply in replyBuffer.
+	firstUnproposedNumber block.Number
 
 	reads schedule[*read]
 	// overdueIDs are those of the attempts that have timed out, and whose successors wait for hedges.
@@ -124,14 +130,14 @@ func New(options Options) *Router {
 	return &Router{
 		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1, completedIDs: make(map[readSource]uint64),
 		forwards: make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
-		earlierForwards: make(map[uint64]earlierForward),
+		earlierForwards: make(map[uint64]earlierForward), confirmer: confirmer{answeredSequences: make(map[string]uint64)},
 	}
 }
 
 // IsReply reports whether message is for HandleReply.
 func IsReply(message proto.Message) bool {
 	switch message.(type) {
-	case *wire.ForwardReply, *wire.LookupReply, *wire.QueryReply:
+	case *wire.ForwardReply, *wire.EpochProbeReply, *wire.LookupReply, *wire.QueryReply:
 		return true
 	}
 	return false
@@ -148,6 +154,7 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		}
 		updates, err = receipt.DecodeUpdatesInto(r.replyBuffer, message.GetUpdates())
 		r.replyBuffer = updates
+		r.firstUnproposedNumber = block.Number(message.GetFirstUnproposedNumber())
 		switch id := message.GetId(); {
 		case err != nil, r.deferUntilRecorded(from, message, updates):
 		case message.GetNeedsRenewal():
@@ -160,6 +167,8 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		default:
 			err = message.VisitReplies(len(updates), func(id uint64, start, end int) { r.handleForwardReply(id, updates[start:end]) })
 		}
+	case *wire.EpochProbeReply:
+		r.handleProbeReply(from, message)
 	case *wire.LookupReply:
 		if from == r.status.Leader {
 			r.directLookupReplyTime = r.Loop.Now()
@@ -263,6 +272,7 @@ func (r *Router) Tick(now time.Time) bool {
 	r.checkWatches()
 	r.shortenRetries(now)
 	r.tickSubmissions(now)
+	r.tickConfirmations(now)
 	r.tickReads(now)
 	return len(r.submissions.all)+len(r.reads.all) > 0
 }

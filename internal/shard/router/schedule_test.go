@@ -32,6 +32,7 @@ func newDelayedReplicas(first, others time.Duration) *delayedReplicas {
 		Name: "own", Loop: n.NewProcess().NewLoop("router"), Network: n,
 		StartTicking: func() {}, GetStepDelay: getZeroDelay, ListImpairedNodes: func() []string { return nil },
 	})
+	confirmAllReceipts(n.router)
 	eventloop.Repeat(n.router.Loop, TickInterval, func() bool { return n.router.Tick(n.router.Loop.Now()) || true })
 	n.router.ApplyUpdate(&client.Update{View: &chain.View{Shards: []chain.ShardStatus{{Epoch: 1, Leader: "a"}}, Config: &wire.Config{
 		ActiveVersion: version.Max, Placements: []*wire.Placement{{Replicas: []string{"a", "b", "c"}}},

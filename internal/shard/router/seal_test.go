@@ -27,6 +27,7 @@ func newUnsealedRouter(network wire.Network) *Router {
 		GetStepDelay: getZeroDelay, ListImpairedNodes: func() []string { return nil },
 	})
 	setSeal(r, nil)
+	confirmAllReceipts(r)
 	return r
 }
 

@@ -26,11 +26,15 @@ type slot struct {
 	// wasForwarded and wasResent record the first and any later forward. After a resend, a temporary
 	// refusal says nothing about the earlier forward, so it is not passed on.
 	wasForwarded, wasResent bool
+	// isUnproposed is the leader's word that the block of a pending receipt cannot be ordered yet. The caller may see that
+	// receipt only if isConfirmed.
+	isUnproposed, isConfirmed bool
 }
 
 // submission is the part of one call that belongs to this shard.
 type submission struct {
 	scheduleEntry
+	confirmation
 	operations []block.Operation
 	// indexes has each operation's index in the call.
 	indexes             []int32
@@ -73,6 +77,9 @@ func (r *Router) Submit(arrivalTime time.Time, operations []block.Operation, ind
 		arrivalTime: arrivalTime, startTime: now, deadline: computeDeadline(arrivalTime, options.Timeout), deliver: deliver, callerCount: callerCount,
 		unansweredCount: len(operations), unfinishedCount: len(operations),
 	}
+	if options.Wait == receipt.WaitFinal {
+		current.confirmationTime = arrivalTime.Add(options.Timeout / 2)
+	}
 	current.slots = current.singleSlot[:]
 	if len(operations) != 1 {
 		current.slots = make([]slot, len(operations))
@@ -86,6 +93,7 @@ func (r *Router) Submit(arrivalTime time.Time, operations []block.Operation, ind
 	r.forwardSubmission(current, now)
 	if current.unfinishedCount > 0 {
 		r.submissions.addRequest(current)
+		r.maybeStartConfirming(current, now)
 		r.scheduleSubmission(current, now)
 		r.StartTicking()
 	}
@@ -157,6 +165,9 @@ func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
 	} else {
 		return
 	}
+	if current.isConfirming {
+		r.updateConfirmedEpoch(current)
+	}
 	for index := range updates {
 		position, answer := updates[index].Index, &updates[index].Receipt
 		if position < len(positions) {
@@ -167,12 +178,15 @@ func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
 		slot := &current.slots[position]
 		switch {
 		case slot.state != slotUnanswered, slot.wasResent && answer.Refusal.IsTemporary(), !isNewest && !isRecorded(answer):
-		case answer.Status.IsPending() && current.options.Wait != receipt.WaitAccepted:
+		case answer.Status.IsPending():
 			r.setState(current, position, slotPending)
-			slot.pending = *answer
-			r.watchBlock(current, answer.Epoch, answer.Number)
-			if current.options.Wait == receipt.WaitOutcome {
-				r.queueUpdate(current, position, answer)
+			slot.pending, slot.isConfirmed = *answer, false
+			slot.isUnproposed = r.firstUnproposedNumber != 0 && answer.Number >= r.firstUnproposedNumber
+			if current.isConfirming {
+				r.releaseReceipt(current, position)
+			}
+			if slot.state == slotPending {
+				r.watchBlock(current, answer.Epoch, answer.Number)
 			}
 		default:
 			r.finishOperation(current, position, answer)
@@ -239,7 +253,7 @@ func (r *Router) abandonSubmission(current *submission, refusal receipt.Refusal)
 	for position := range current.slots {
 		switch slot := &current.slots[position]; {
 		case slot.state == slotFinished:
-		case slot.state == slotPending:
+		case slot.state == slotPending && slot.isConfirmed:
 			r.finishOperation(current, position, &slot.pending)
 		case slot.wasForwarded:
 			r.finishOperation(current, position, &unknown)
@@ -263,6 +277,9 @@ func (s *submission) checkInterruption() (isHeld, isEnded bool) {
 // scheduleSubmission makes sure that a visit comes in time for the submission's deadline and retry.
 func (r *Router) scheduleSubmission(current *submission, now time.Time) {
 	visitTime := getEarlier(current.deadline, now.Add(cancellationInterval))
+	if !current.isConfirming {
+		visitTime = getEarlier(visitTime, current.confirmationTime)
+	}
 	switch {
 	case current.unansweredCount == 0:
 	case current.retryTime.IsZero():
@@ -290,6 +307,7 @@ func (r *Router) tickSubmissions(now time.Time) {
 }
 
 func (r *Router) visitSubmission(current *submission, now time.Time) {
+	r.maybeStartConfirming(current, now)
 	// Most visits are for the retry of a forward that has its reply. Such a submission soon ends, whether or not it is cancelled.
 	isEnded := !now.Before(current.deadline)
 	if !isEnded && (current.unansweredCount > 0 || now.Sub(current.startTime) >= cancellationInterval) {

@@ -109,6 +109,7 @@ func TestOperationIsNotForwardedAheadOfOneThatItsCallerMustResend(t *testing.T) 
 		loop := simulator.NewScheduler(1).NewProcess().NewLoop("")
 		r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 		r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+		confirmAllReceipts(r)
 		operations := []block.Operation{{From: 1, To: 3, Amount: 1}, {From: 1, To: 3, Amount: 2}, {From: 2, To: 3, Amount: 3}}
 		r.Submit(r.Loop.Now(), operations, []int32{0, 1, 2}, receipt.Options{Wait: wait, Timeout: time.Minute}, func([]receipt.Update) {})
 		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: firstAnswer}})

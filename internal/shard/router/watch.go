@@ -95,7 +95,8 @@ func (r *Router) endWatch(ended *watch, height block.Height) {
 			case height != 0:
 				slot.pending.MarkOrdered(height)
 				r.finishOperation(current, position, &slot.pending)
-			case current.options.Wait == receipt.WaitFinal && !chain.IsSealed(r.config):
+			case (current.options.Wait == receipt.WaitFinal || !slot.isConfirmed) && !chain.IsSealed(r.config):
+				// The caller has not seen this execution.
 				r.setState(current, position, slotUnanswered)
 				current.retryTime = time.Time{}
 				r.scheduleSubmission(current, r.Loop.Now())

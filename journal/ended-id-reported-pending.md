@@ -1,0 +1,35 @@
+# A stale leader reported an ended ID as accepted
+
+**Found by** the outside check of release 5, and again by two independent tests. The manual and the checker had then been changed to allow it.
+
+**Symptom.** A shard's leader was cut off. Another node reported one ID as final and another as cancelled. For 3 s the old leader then answered both with `STATUS_ACCEPTED`.
+
+**Cause.** A leader answers from its own state, and a successor takes over after 125 ms. A second cause needs no failover: a leader that has not yet heard that its block is ordered
+answers a resend from that block. With 30 to 70 ms between regions and no fault, the simulation's new rule found an ended ID reported as pending in 3 of 60 seeds of one scenario.
+
+**Fix.** The router withholds a pending receipt until it is confirmed (`shard/router/confirmation.go`).
+
+- Each reply of the leader says from which block on it has proposed nothing. Beside the forward, the router asks the other replicas for the newest epoch that they know of.
+  A replica counts the epoch of a leader for which it has saved a body, even if its view lacks that. A later epoch orders nothing without such a majority.
+- A block that is proposed or adopted can only be decided by the orderers. They also stand in after 200 ms without the replicas, and in cluster version 5, which has no probes.
+- A withheld receipt that is dropped is resent, and is unknown at the deadline.
+- `WAIT_FINAL` shows a pending receipt only at its deadline. It sends its first probe after half of its timeout.
+
+| Rejected | Why |
+| --- | --- |
+| Only the orderers | Exact and shorter, but nothing is accepted while they elect, and every accepted receipt waits for their majority |
+| Only the replicas, asked by the leader | It adds a round trip after the forward, and misses the second cause |
+| Stop answering after the election timeout | The timeout is from 125 ms to 1 s and is the other side's. Clocks would decide |
+| The heartbeats' echoes | No new message, but up to two intervals of 25 ms for each receipt |
+
+**Limit.** The replicas are those of the router's placement, and one with a newer configuration does not count. A router and a majority of that placement could all miss both an election and a later move of the shard.
+The old leader then still confirms, until it refuses new operations after 3 s without the orderers.
+
+**Cost.** A call that shows pending receipts waits for the slower of the forward and the probe. Each router has one probe in flight for each shard. No final receipt waits for one.
+An operation is no longer accepted while both the replicas' majority and the orderers are out of reach.
+
+**A test that this uncovered.** `TestCopyBetweenRegionsTakesLargerChunks` failed once the probes had changed the schedule. It failed for 14 of 60 seeds before this change, and for 16 after it.
+In about half, the restarted node had not yet measured the round trip when its download began, and never looked again: that is fixed. In the others the store ended before the scale had reached 8.
+With a history four times as long and the same assertion, none of the 60 fails.
+
+**Tests.** `TestStaleLeaderDoesNotReportAnEndedIDAsPending`, `TestNewTransferIsAcceptedWithoutAnOrderingMajority`, the router's `confirmation_test.go`, and a rule for every receipt in the simulation.
