@@ -18,6 +18,7 @@ Every read of the view in the gateway was then checked for a permanent answer:
 | A feed cursor of an unknown generation, "does not belong to this chain" | Unconfirmed | Confirmed |
 | The page token of `ListHolds`, "from before a restore" | Checked before the call's confirmation | Checked after it |
 | `data_loss` for a lost range, which a repair can remove | Unconfirmed | Confirmed |
+| The gates on cluster version 5, for operations, `externalId` and `GetTotals` | Unconfirmed | Confirmed. In version 4 a payment therefore leaves the connection's loop, which must not block |
 | An unknown asset or neighbor | Confirmed, each by its own code | The same checker |
 | An unknown token, a future height, a missing account, operation or reference | Confirmed, or at the caller's height | Unchanged |
 | A seal, a read-only copy, a revoked token | Permanent facts | Unchanged |
@@ -30,4 +31,4 @@ Every read of the view in the gateway was then checked for a permanent answer:
 
 **Cost.** One round trip to the orderers before such a refusal. Without a majority the answer is `unavailable`.
 
-**Tests.** `TestStaleNodeDoesNotReportANewerGenerationAsLost`, `TestStaleNodeDoesNotReportARepairedRangeAsLost` and `TestVersionGateRefusesOnlyFromAConfirmedView`.
+**Tests.** `TestNodeThatMissedTheActivationRefusesOnlyTemporarily`, `TestStaleNodeDoesNotReportANewerGenerationAsLost`, `TestStaleNodeDoesNotReportARepairedRangeAsLost` and `TestVersionGateRefusesOnlyFromAConfirmedView`.

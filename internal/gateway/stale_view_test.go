@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -88,4 +89,31 @@ func TestVersionGateRefusesOnlyFromAConfirmedView(t *testing.T) {
 	requireNoError(t, requireVersion())
 	f.chain.lacksMajority.Store(true)
 	requireNoError(t, requireVersion())
+}
+
+func TestNodeThatMissedTheActivationRefusesOnlyTemporarily(t *testing.T) {
+	ctx, f := t.Context(), newFixture(t)
+	f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = version.V4 })
+	oldView := f.chain.committed.Load()
+	f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = version.V5 })
+	labeled, waivedFee, group := newTransfers(1), newTransfers(1), newTransfers(1, 2)
+	labeled[0].ExternalId, group[0].Linked = "order 17", true
+	waivedFee[0].To, waivedFee[0].Amount, waivedFee[0].Credits = 0, 0, []*pollardv1.Credit{{To: 2, Amount: 5}, {To: 4}}
+	c := f.newClient("admin")
+	for _, transfers := range [][]*pollardv1.Transfer{labeled, waivedFee, group} {
+		for expected, lacksMajority := range map[string]bool{"REFUSED:unavailable": true, "FINAL": false} {
+			f.chain.view.Store(oldView)
+			f.chain.healthySince.Store(time.Now().UnixMilli())
+			f.chain.lacksMajority.Store(lacksMajority)
+			response, err := c.CreateTransfers(ctx, &pollardv1.CreateTransfersRequest{Transfers: transfers})
+			requireNoError(t, err)
+			requireOutcomes(t, response.GetReceipts()[:1], expected)
+		}
+	}
+	f.chain.view.Store(oldView)
+	f.chain.lacksMajority.Store(true)
+	_, err := c.GetTotals(ctx, &pollardv1.GetTotalsRequest{Height: new(uint64(testHeight))})
+	requireCode(t, err, connect.CodeUnavailable)
+	_, err = c.ListEntries(ctx, &pollardv1.ListEntriesRequest{Account: 1, Height: new(uint64(testHeight)), ExternalId: new("order 17")})
+	requireCode(t, err, connect.CodeUnavailable)
 }

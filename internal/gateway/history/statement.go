@@ -13,7 +13,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -69,7 +68,7 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 		return nil, err
 	}
 	if request.ExternalId != nil {
-		if err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, "externalId"); err != nil {
+		if err := s.ledger.NewViewChecker(ctx).RequireVersion(version.V5, "externalId"); err != nil {
 			return nil, err
 		}
 	}

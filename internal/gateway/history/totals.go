@@ -10,7 +10,6 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -33,12 +32,13 @@ func (s *Service) GetTotals(ctx context.Context, request *pollardv1.GetTotalsReq
 	if err != nil {
 		return nil, err
 	}
-	if err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, "GetTotals"); err != nil {
+	views := s.ledger.NewViewChecker(ctx)
+	if err := views.RequireVersion(version.V5, "GetTotals"); err != nil {
 		return nil, err
 	}
 	totalsQuery := new(wire.TotalsQuery)
 	if request.Asset != nil {
-		asset, err := s.ledger.NewViewChecker(ctx).FindAsset(request.GetAsset())
+		asset, err := views.FindAsset(request.GetAsset())
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -23,6 +24,10 @@ func newOptions(ctx context.Context, wait receipt.Wait, timeout time.Duration) r
 // authorizeParser returns parse, followed by the checks of the caller's token and of the cluster version. It records the caller in the operation.
 func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *block.Operation) error) func(T, *block.Operation) error {
 	caller := auth.GetCaller(ctx)
+	var views *backend.ViewChecker
+	if !s.hasVersion5() {
+		views = s.ledger.NewViewChecker(ctx)
+	}
 	return func(element T, operation *block.Operation) error {
 		if err := parse(element, operation); err != nil {
 			return err
@@ -38,8 +43,8 @@ func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *bloc
 		if err := checkSystemAccounts(operation, s.ledger.ShardCount); err != nil {
 			return err
 		}
-		if operation.NeedsFormat5() && chain.GetActiveVersion(s.ledger.GetConfig()) < version.V5 {
-			return s.requireVersion5(describeNewFeature(operation))
+		if views != nil && operation.NeedsFormat5() {
+			return requireVersion5(views, describeNewFeature(operation))
 		}
 		return nil
 	}
@@ -58,12 +63,13 @@ func describeNewFeature(operation *block.Operation) string {
 	return feature
 }
 
-func (s *Service) requireVersion5(request string) error {
-	err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, request)
-	if err != nil {
-		return convert.NewElementError(err)
-	}
-	return nil
+// hasVersion5 reports whether no parser needs requireVersion5, which may block.
+func (s *Service) hasVersion5() bool {
+	return chain.GetActiveVersion(s.ledger.GetConfig()) >= version.V5
+}
+
+func requireVersion5(views *backend.ViewChecker, request string) error {
+	return convert.NewElementError(views.RequireVersion(version.V5, request))
 }
 
 // findDenial returns why caller may not submit operation, or "". Only the shard knows whether the payer is a

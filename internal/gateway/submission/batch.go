@@ -15,8 +15,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // reasonRateLimited is the one reason that no shard gives.
@@ -42,16 +40,15 @@ func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T
 		}
 		return count
 	})
-	config := s.ledger.GetConfig()
-	if chain.GetActiveVersion(config) < version.V5 {
-		parse = requireLocalGroups(s, parse)
+	if !s.hasVersion5() {
+		parse = requireLocalGroups(ctx, s, parse)
 	}
 	if transfers, areTransfers := any(elements).([]*pollardv1.Transfer); areTransfers && omitKeys && admittedCount == 0 {
 		b = convert.RefuseBatch(s.ledger.ShardCount, transfers, denial)
 	} else {
 		b, operations = convert.ParseBatch(s.ledger.ShardCount, elements, authorizeParser(ctx, s, parse), admittedCount, denial)
 	}
-	b.SuspendedShards = config.GetSuspendedShards()
+	b.SuspendedShards = s.ledger.GetConfig().GetSuspendedShards()
 	s.countRefusals(b.Refusals)
 	return b, operations
 }

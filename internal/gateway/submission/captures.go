@@ -7,6 +7,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -36,8 +37,12 @@ func isEmptyCapture(transfer *pollardv1.Transfer) bool {
 // newTransferParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so one passes
 // only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
 func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
+	parse := convert.ParseTransfer
+	if !s.hasVersion5() {
+		parse = newVersion4TransferParser(s.ledger.NewViewChecker(ctx))
+	}
 	if !slices.ContainsFunc(transfers, isEmptyCapture) {
-		return s.parseTransfer
+		return parse
 	}
 	var lookups []receipt.Lookup
 	for _, transfer := range transfers {
@@ -49,7 +54,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 	}
 	outcomes := s.lookUpOutcomes(ctx, lookups, captureLookupTimeout)
 	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
-		if err := s.parseTransfer(transfer, operation); err != nil || !isEmptyCapture(transfer) {
+		if err := parse(transfer, operation); err != nil || !isEmptyCapture(transfer) {
 			return err
 		}
 		switch outcome, wasLookedUp := outcomes[operation.Key()]; {
@@ -62,13 +67,15 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 	}
 }
 
-// parseTransfer refuses a credit of 0 while a node of the previous release may run, which would refuse its resend.
-func (s *Service) parseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) error {
-	err := convert.ParseTransfer(transfer, operation)
-	if err == nil && len(transfer.GetCredits()) > len(operation.GetDetails().Legs) {
-		return s.requireVersion5("a credit of amount 0")
+// newVersion4TransferParser refuses a credit of 0 while a node of the previous release may run, which would refuse its resend.
+func newVersion4TransferParser(views *backend.ViewChecker) transferParser {
+	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
+		err := convert.ParseTransfer(transfer, operation)
+		if err == nil && len(transfer.GetCredits()) > len(operation.GetDetails().Legs) {
+			return requireVersion5(views, "a credit of amount 0")
+		}
+		return err
 	}
-	return err
 }
 
 // lookUpOutcomes returns the receipt of each key of lookups, which is unknown if ctx ends.

@@ -61,7 +61,7 @@ func (s *Service) StartCreateTransfers(ctx context.Context, request *pollardv1.C
 	transfers := request.GetTransfers()
 	wait, err := convert.ParseWait(request.GetWait())
 	if err != nil || admission.CheckBatchSize("transfers", len(transfers)) != nil || slices.ContainsFunc(transfers, isEmptyCapture) ||
-		!s.ledger.IsWritableNow() || !auth.HasRecentConfig(s.ledger) {
+		!s.ledger.IsWritableNow() || !auth.HasRecentConfig(s.ledger) || !s.hasVersion5() {
 		return nil, false
 	}
 	b, operations := admitBatch(ctx, s, transfers, s.newTransferParser(ctx, transfers), auth.CheckCaller(ctx), false)
