@@ -28,6 +28,8 @@ The old leader then still confirms, until it refuses new operations after 3 s wi
 **Cost.** A call that shows pending receipts waits for the slower of the forward and the probe. Each router has one probe in flight for each shard. No final receipt waits for one.
 An operation is no longer accepted while both the replicas' majority and the orderers are out of reach.
 
+**A scenario that needed the bug.** `OfferDroppedBlocks` had an isolated leader accept its marker. That leader now keeps the orderers until it has, and still reaches no replica or prover.
+
 **A test that this uncovered.** `TestCopyBetweenRegionsTakesLargerChunks` failed once the probes had changed the schedule. It failed for 14 of 60 seeds before this change, and for 16 after it.
 In about half, the restarted node had not yet measured the round trip when its download began, and never looked again: that is fixed. In the others the store ended before the scale had reached 8.
 With a history four times as long and the same assertion, none of the 60 fails.

@@ -28,16 +28,18 @@ func (c *testCluster) acceptMarker(node string, shard uint32) (marker *api.Recei
 }
 
 // acceptMarkerInIsolation has the leader of shard 0 accept a marker that no other process receives. The provers and the other
-// nodes stay paused, so those claim the epoch only after the marker's block exists. A node refuses operations once it
-// notices its isolation, after 400 ms, so an attempt that comes too late heals the cluster for the next.
+// nodes stay paused, so those claim the epoch only after the marker's block exists. The leader loses the orderers last,
+// since they must confirm its receipt. An attempt that fails heals the cluster for the next.
 func (c *testCluster) acceptMarkerInIsolation() (shard *api.ShardStatus, marker *api.Receipt) {
 	c.t.Helper()
 	c.waitUntil(func() (err error) {
 		c.pauseProcesses(c.listNames("prover")...)
 		shard = c.getStatus("node-1").Shards[0]
 		c.pauseProcesses(c.listNames("node", shard.Leader)...)
-		c.isolateProcesses(shard.Leader)
+		leader, others := []string{shard.Leader}, slices.Concat(c.listNames("prover"), c.listNames("node", shard.Leader))
+		c.blockBothWays(leader, others)
 		if marker, err = c.submitMarker(shard.Leader, 0, callTimeout); marker.GetStatus() == api.Status_STATUS_ACCEPTED {
+			c.isolateProcesses(shard.Leader)
 			return nil
 		}
 		harness.LogStep(c.t, "repeat the isolation after", marker, err)

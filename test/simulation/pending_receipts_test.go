@@ -39,7 +39,8 @@ func TestStaleLeaderDoesNotReportAnEndedIDAsPending(t *testing.T) {
 			s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 				_, isProposal := message.(*wire.Proposal)
 				isProposed = isProposed || isProposal && from.Name == leader.name
-				return s.observeMessage(from, to, message) && !(isProposed && from.Role == wire.RoleOrderer && to == leader.name)
+				isLost := isProposed && from.Role == wire.RoleOrderer && to == leader.name
+				return s.observeMessage(from, to, message) && !isLost
 			}
 			s.runUntil(time.Minute, func() bool { return isProposed })
 			s.runFor(50 * time.Millisecond)
