@@ -2276,7 +2276,7 @@ func file_chain_proto_init() {
 		(*Command_ConfigChange)(nil),
 		(*Command_ForcedRecovery)(nil),
 	}
-	file_chain_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chain_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
