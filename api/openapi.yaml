@@ -2263,8 +2263,9 @@ components:
           description: |-
             The reference names one account in the whole ledger: if it already does, that account is returned, whatever
              the placement. The identity is then the reference, and id is not used.
-             If that account differs in asset or treasury, or was created with another code, the request is a conflict. A new reference
-             takes two blocks instead of one. The reference of an account that was created without this field is not unique until
+             If that account differs in asset or treasury, or was created with another code, the request is a conflict. A loaded reference
+             needs the account's present code, and an imported one that or its imported code. A new reference takes two blocks instead of one.
+             The reference of an account that was created without this field is not unique until
              LoadReferences has loaded it. Unicode forms that named different accounts before cluster version 4 keep them.
           title: unique
           type: boolean

@@ -32,6 +32,7 @@ type chainFlags struct {
 	accounts, initialBalance         decimalValue
 	expectedAccounts, expectedSupply decimalValue
 	genesisPath, assetCode           string
+	ignoredColumns                   []string
 	scale                            uint32
 	shardCount                       int
 	proofTime                        time.Duration
@@ -50,6 +51,7 @@ func addChainFlags(command *cobra.Command) *chainFlags {
 	flags.Var(&f.accounts, "accounts", "create the accounts 1 to this number")
 	flags.Var(&f.initialBalance, "initial-balance", "the opening balance of each account, in minor units")
 	flags.StringVar(&f.genesisPath, "genesis", "", "CSV `file` of opening balances: reference, shard or region, balance, and optionally treasury and frozen")
+	flags.StringArrayVar(&f.ignoredColumns, "ignore-column", nil, "the `name` of a column of the genesis file whose values may be lost; repeat it for each")
 	flags.Var(&f.expectedAccounts, "expect-accounts", "fail unless the genesis file has this many accounts")
 	flags.Var(&f.expectedSupply, "expect-supply", "fail unless the genesis file's balances have this sum")
 	flags.StringVar(&f.assetCode, "asset", "", "the `code` of the opening balances' asset, such as PHP")
@@ -134,12 +136,13 @@ func (f *chainFlags) buildAssets() ([]*wire.AssetConfig, error) {
 
 func (f *chainFlags) buildGenesis(ctx context.Context, staged *config.Cluster) (*wire.Genesis, error) {
 	options := genesis.ImportOptions{
-		Asset: f.assetCode, ShardCount: f.shardCount, OutputDirectory: staged.Directory, Progress: f.command.OutOrStdout(),
+		Asset: f.assetCode, Scale: f.scale, IgnoredColumns: f.ignoredColumns,
+		ShardCount: f.shardCount, OutputDirectory: staged.Directory, Progress: f.command.OutOrStdout(),
 		ExpectedAccounts: f.getIfSet("expect-accounts", &f.expectedAccounts), ExpectedSupply: f.getIfSet("expect-supply", &f.expectedSupply),
 	}
 	if f.genesisPath == "" {
-		if options.ExpectedAccounts != nil || options.ExpectedSupply != nil {
-			return nil, errors.New("--expect-accounts and --expect-supply need --genesis")
+		if options.ExpectedAccounts != nil || options.ExpectedSupply != nil || len(f.ignoredColumns) > 0 {
+			return nil, errors.New("--ignore-column, --expect-accounts and --expect-supply need --genesis")
 		}
 		fmt.Fprintf(options.Progress, "Creating %d accounts on %d shards\n", f.accounts, f.shardCount)
 		return genesis.BuildUniform(ctx, f.shardCount, uint64(f.accounts), uint64(f.initialBalance))

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,4 +70,29 @@ func TestNodeWithoutTheTableTakesNoOtherFileForTheAccountMap(t *testing.T) {
 	if ids, err := c.NewNodeClient(t, "node-3").FindAccounts(t.Context(), "alice", "0722"); err != nil || !slices.Equal(ids, []uint64{1, 2}) {
 		t.Errorf("the node with the table finds %v with error %v, expected the accounts 1 and 2", ids, err)
 	}
+}
+
+func TestImportedReferenceIsComparedByCodeAndNoLoadHasANUL(t *testing.T) {
+	t.Parallel()
+	harness.ForbidFaults(t)
+	path := filepath.Join(t.TempDir(), "accounts.csv")
+	harness.RequireNoError(t, os.WriteFile(path, []byte("reference,shard,balance,code,note\nann,0,5,2,text\n"), 0o600))
+	l := newImportedLedger(t, harness.Open(t, t.TempDir(), "--genesis", path, "--ignore-column=note", "--shards=1", "--provers=1", "--proof-time=200ms"))
+	const create = "account create --unique --reference ann --code "
+	l.requireSteps([][3]string{
+		{"admin", create + "1", "conflict"},
+		{"admin", create + "2", ""},
+		{"admin", "account set-code 1 --code 3", ""},
+		{"admin", create + "1", "conflict"},
+		{"admin", create + "2", ""},
+		{"admin", create + "3", ""},
+	}...)
+
+	const request = `{"references": [{"reference": "first", "account": 1}, {"reference": "second\u0000", "account": 1}]}`
+	for _, method := range []string{"CheckReferences", "LoadReferences"} {
+		if status, body := harness.PostJSON(t, l.ClientConfig.Endpoints[0], l.ClientConfig.Token, method, request); status != http.StatusBadRequest {
+			t.Errorf("%s with a NUL returns %d %s, expected 400", method, status, body)
+		}
+	}
+	l.requireSteps([3]string{"admin", "account find first", "first"})
 }

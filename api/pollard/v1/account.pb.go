@@ -317,8 +317,9 @@ type NewAccount struct {
 	Treasury bool `protobuf:"varint,5,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	// The reference names one account in the whole ledger: if it already does, that account is returned, whatever
 	// the placement. The identity is then the reference, and id is not used.
-	// If that account differs in asset or treasury, or was created with another code, the request is a conflict. A new reference
-	// takes two blocks instead of one. The reference of an account that was created without this field is not unique until
+	// If that account differs in asset or treasury, or was created with another code, the request is a conflict. A loaded reference
+	// needs the account's present code, and an imported one that or its imported code. A new reference takes two blocks instead of one.
+	// The reference of an account that was created without this field is not unique until
 	// LoadReferences has loaded it. Unicode forms that named different accounts before cluster version 4 keep them.
 	Unique bool `protobuf:"varint,6,opt,name=unique,proto3" json:"unique,omitempty"`
 	// The caller's type of the account, from 0 to 65,535, such as a KYC tier.

@@ -43,8 +43,8 @@ func TestSpreadsheetFilesImportLikeCleanOnes(t *testing.T) {
 	for _, text := range []string{
 		"reference,shard,region,balance,treasury,frozen\nbank,0,,1000000,true,\nalice,,north,5,,true\n=1+1,,south,0,\n\"bob, jr\",,north,7,false\n",
 		"\ufeffOpening balances\r\n\r\nBalance;Treasury;Region;Reference;Shard;Is Frozen\r\n1 000 000;TRUE;;bank;0;no\r\n;;;;\r\n5;;North; alice ;;YES\r\n0;;south;=1+1;\r\n7;no;NORTH.;bob, jr;",
-		"reference,shard,region,balance,incoming,held,available,frozen,treasury,currency,status\nbank,0,,1000000,0,0,1000000,false,true,EUR,Active\n" +
-			"alice,,north,5,2,0.00,5,true,false,eur,\n=1+1,,south,0,0,,,false,false,EUR,open\n\"bob, jr\",,north,7,0,0,7,false,false,EUR,active\n",
+		"reference,shard,region,balance,note,held,available,frozen,treasury,currency,status\nbank,0,,1000000,,0,1000000,false,true,EUR,Active\n" +
+			"alice,,north,5,,0.00,5,true,false,eur,\n=1+1,,south,0,,,,false,false,EUR,open\n\"bob, jr\",,north,7, ,0,7,false,false,EUR,active\n",
 	} {
 		genesis, directory, err := importText(t, text, ImportOptions{ExpectedAccounts: new(uint64(4)), ExpectedSupply: new(uint64(1_000_012))})
 		if err != nil {
@@ -102,6 +102,7 @@ func TestLargeFileKeepsItsOrderAndRegions(t *testing.T) {
 
 func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 	const header = "reference,shard,balance\na,0,1\n"
+	ignoreNote := ImportOptions{IgnoredColumns: []string{"note"}}
 	var manyRows strings.Builder
 	for index := range 400_000 {
 		fmt.Fprintf(&manyRows, "user-%d,1,1\n", index)
@@ -127,40 +128,40 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: header + "Total,,1\n", expected: `line 3: shard`},
 		{text: header + "Total,,1\n", expected: "if this is a total row"},
 		{text: header + "Total,0,1\n", expected: "delete the total row"},
-		{text: "reference,shard,balance,note\nu1,0,1,230,\n", expected: "line 2 has 5 fields and the header has 4"},
-		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5\n", expected: "line 2 has 4 fields and line 3 has 3"},
-		{text: "reference,shard,balance,note\nu1,0,5" + strings.Repeat("\n,,,", 1<<20) + "\nu2,0,1,230\n", expected: "has 4 fields and line 2 has 3"},
-		{text: "reference,shard,balance,frozenAt\na,0,9,2020-01-31\n", expected: `column "frozenAt" may change an account's meaning: name it frozen`},
-		{text: "reference,shard,balance,Held (cents)\na,0,9,4\n", expected: "name it held"},
-		{text: "reference,shard,balance,wallet_status\na,0,9,frozen\n", expected: "name it status"},
-		{text: "reference,shard,balance,status,wallet_status\na,0,9,active,frozen\n", expected: "name it status"},
-		{text: "reference,shard,balance,state,walletState\na,0,9,Texas,frozen\n", expected: "name it state"},
-		{text: "reference,shard,balance,frozen,closed_at\na,0,9,no,2020-01-31\n", expected: "name it closed"},
-		{text: "reference,shard,balance,status,status_frozen\na,0,9,active,true\n", expected: "name it frozen"},
+		{text: "reference,shard,balance,note\nu1,0,1,230,\n", expected: "line 2 has 5 fields and the header has 4", options: ignoreNote},
+		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5\n", expected: "line 2 has 4 fields and line 3 has 3", options: ignoreNote},
+		{text: "reference,shard,balance,note\nu1,0,5" + strings.Repeat("\n,,,", 1<<20) + "\nu2,0,1,230\n", expected: "has 4 fields and line 2 has 3", options: ignoreNote},
+		{text: "reference,shard,balance,frozenAt\na,0,9,2020-01-31\n", expected: `unknown column "frozenAt"`},
+		{text: "reference,shard,balance,Held (cents)\na,0,9,4\n", expected: `unknown column "Held (cents)"`},
+		{text: "reference,shard,balance,wallet_status\na,0,9,frozen\n", expected: `unknown column "wallet_status"`},
+		{text: "reference,shard,balance,status,wallet_status\na,0,9,active,frozen\n", expected: `unknown column "wallet_status"`},
+		{text: "reference,shard,balance,state,walletState\na,0,9,active,frozen\n", expected: `unknown column "walletState"`},
+		{text: "reference,shard,balance,frozen,closed_at\na,0,9,no,2020-01-31\n", expected: `unknown column "closed_at"`},
+		{text: "reference,shard,balance,status,status_frozen\na,0,9,active,true\n", expected: `unknown column "status_frozen"`},
 		{text: "alice,0,$100\nreference,shard,balance\nzoe,0,100\n", expected: "line 1 may be a data row"},
-		{text: "reference,shard,balance,account_active\na,0,9,false\n", expected: "name it active"},
-		{text: "reference,shard,balance,amount_pending\na,0,9,4\n", expected: "name it pending"},
-		{text: "reference,shard,balance,available_funds\na,0,9,4\n", expected: "name it available"},
-		{text: "reference,shard,balance,spending_limit\na,0,9,4\n", expected: "name it limit"},
+		{text: "reference,shard,balance,account_active\na,0,9,false\n", expected: `unknown column "account_active"`},
+		{text: "reference,shard,balance,amount_pending\na,0,9,4\n", expected: `unknown column "amount_pending"`},
+		{text: "reference,shard,balance,available_funds\na,0,9,4\n", expected: `unknown column "available_funds"`},
+		{text: "reference,shard,balance,spending_limit\na,0,9,4\n", expected: `unknown column "spending_limit"`},
 		{text: "Accounts\nalice,0,700\nreference,shard,balance\nzoe,0,100\n", expected: "line 2 may be a data row, but the header is on line 3"},
 		{text: "alice;0;1.700,00\r\nreference;shard;balance;note\r\nzoe;0;100\r\n", expected: "line 1 may be a data row"},
-		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5,new\n", expected: "line 2: the balance may continue after the comma"},
-		{text: "reference,shard,balance,ACCOUNT_CURRENCY\na,0,9,EUR\n", expected: "name it currency"},
-		{text: "reference,shard,balance,state\na,0,9,Texas\nb,0,9,Frozen\n", expected: `line 3: state "Frozen" cannot be imported`},
-		{text: "reference,shard,balance,AMLFrozen\na,0,9,true\n", expected: "name it frozen"},
-		{text: "reference,shard,balance,KYCStatus\na,0,9,blocked\n", expected: "name it status"},
-		{text: "reference,shard,balance,SERVICESTATE\na,0,9,frozen\n", expected: "name it state"},
-		{text: "reference,shard,balance,ACCTCCY\na,0,9,JPY\n", expected: "name it currency"},
-		{text: "reference,shard,balance,walletasset\na,0,9,JPY\n", expected: "name it currency"},
+		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5,new\n", expected: "line 2: the balance may continue after the comma", options: ignoreNote},
+		{text: "reference,shard,balance,ACCOUNT_CURRENCY\na,0,9,EUR\n", expected: `unknown column "ACCOUNT_CURRENCY"`},
+		{text: "reference,shard,balance,state\na,0,9,active\nb,0,9,Frozen\n", expected: `line 3: state "Frozen" cannot be imported`},
+		{text: "reference,shard,balance,AMLFrozen\na,0,9,true\n", expected: `unknown column "AMLFrozen"`},
+		{text: "reference,shard,balance,KYCStatus\na,0,9,blocked\n", expected: `unknown column "KYCStatus"`},
+		{text: "reference,shard,balance,SERVICESTATE\na,0,9,frozen\n", expected: `unknown column "SERVICESTATE"`},
+		{text: "reference,shard,balance,ACCTCCY\na,0,9,JPY\n", expected: `unknown column "ACCTCCY"`},
+		{text: "reference,shard,balance,walletasset\na,0,9,JPY\n", expected: `unknown column "walletasset"`},
 		{text: "reference,shard,balance,state\na,0,9,OnHold\n", expected: `line 2: state "OnHold" cannot be imported`},
 		{text: "reference,shard,balance,state\na,0,9,FROZENBYAML\n", expected: `line 2: state "FROZENBYAML" cannot be imported`},
-		{text: "reference,shard,balance,frozenflag\na,0,9,1\n", expected: "name it frozen"},
-		{text: "reference,shard,balance,holderblocked\na,0,9,1\n", expected: "name it blocked"},
-		{text: "reference,shard,balance,status,statusfrozen\na,0,9,active,1\n", expected: "name it frozen"},
+		{text: "reference,shard,balance,frozenflag\na,0,9,1\n", expected: `unknown column "frozenflag"`},
+		{text: "reference,shard,balance,holderblocked\na,0,9,1\n", expected: `unknown column "holderblocked"`},
+		{text: "reference,shard,balance,status,statusfrozen\na,0,9,active,1\n", expected: `unknown column "statusfrozen"`},
 		{text: "reference,shard,balance,state\na,0,9,on hold\n", expected: `line 2: state "on hold" cannot be imported`},
 		{text: "reference,shard,balance,state\na,0,9,Frozen.\n", expected: `line 2: state "Frozen." cannot be imported`},
-		{text: "reference,shard,balance,daily_debit_limit,note\nu1,0,9,1,500\nu2,0,9,70\n", expected: "line 2 has 5 fields and line 3 has 4"},
-		{text: "reference,shard,balance,overdraft_limit,note\nu1,0,9,1,500\nu2,0,9,70\n", expected: "line 2 has 5 fields and line 3 has 4"},
+		{text: "reference,shard,balance,daily_debit_limit,note\nu1,0,9,1,500\nu2,0,9,70\n", expected: "line 2 has 5 fields and line 3 has 4", options: ignoreNote},
+		{text: "reference,shard,balance,overdraft_limit,note\nu1,0,9,1,500\nu2,0,9,70\n", expected: "line 2 has 5 fields and line 3 has 4", options: ignoreNote},
 		{text: "reference,shard,balance,frozen\na,0,1,maybe\n", expected: `line 2: frozen "maybe"`},
 		{text: "reference,shard,balance,Held\na,0,9,0\nb,0,9,4\n", expected: `line 3: held "4" cannot be imported`},
 		{text: "reference,shard,balance,available\na,0,9,5\n", expected: `line 2: available "5" differs from the balance`},
@@ -171,6 +172,15 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: "reference,shard,balance,currency\na,0,9,EUR\nb,0,9,USD\n", expected: `line 3: currency "USD" differs from "EUR" on line 2`},
 		// The empty rows put the second account into another part.
 		{text: "reference,shard,balance,currency\na,0,9,EUR" + strings.Repeat("\n,,,", 1<<20) + "\n" + "b,0,9,USD\n", expected: `currency "USD" differs from "EUR" on line 2`},
+		{text: "reference,shard,balance,Dr/Cr\na,0,9,\nb,0,3,Dr\n", expected: `line 3: the unknown column "Dr/Cr" has the value "Dr"`},
+		{text: "reference,balance,,shard\na,9,Dr,0\n", expected: `the unknown column "column 3"`},
+		{text: "reference,shard,balance,state\na,0,9,sanctioned\n", expected: `line 2: state "sanctioned" cannot be imported`},
+		{text: "reference,shard,balance,+/-,#\na,0,9,-,1\n", expected: `unknown column "+/-"`, options: ImportOptions{IgnoredColumns: []string{"#"}}},
+		{text: header, expected: `the column "balance" is required`, options: ImportOptions{IgnoredColumns: []string{"Balance"}}},
+		{text: header, expected: `the header has no column "note"`, options: ImportOptions{IgnoredColumns: []string{"note"}}},
+		{text: header + "b,0,0.00\nc,0,2500.00\n", expected: `line 4: balance "2500.00" has decimal places`, options: ImportOptions{Scale: 2}},
+		{text: "reference;shard;balance;max_balance\na;0;9;1.000,00\n", expected: `max_balance "1.000,00" has decimal places`, options: ImportOptions{Scale: 2}},
+		{text: header + "b\x00,0,1\n", expected: "line 3: reference \"b\\x00\" has a NUL"},
 		{text: "reference,balance\na,1\n", expected: "neither a shard nor a region"},
 		{text: "reference,shard,balance\n", expected: "0 accounts"},
 		{text: header, expected: "1 accounts, expected 2", options: ImportOptions{ExpectedAccounts: new(uint64(2))}},
@@ -186,7 +196,7 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 func TestImportNamesWhatItLeavesOut(t *testing.T) {
 	var progress strings.Builder
 	_, err := Import(t.Context(), strings.NewReader("reference,E-Mail,shard,balance,currency,frozen,note,\na,x,0,1,EUR,1,y,\n"),
-		ImportOptions{ShardCount: 1, OutputDirectory: t.TempDir(), Progress: &progress})
+		ImportOptions{ShardCount: 1, IgnoredColumns: []string{"E-Mail", "note"}, OutputDirectory: t.TempDir(), Progress: &progress})
 	for _, expected := range []string{`Ignoring the columns ["E-Mail" "note"]`, `currency "EUR"`, "1 frozen"} {
 		if err != nil || !strings.Contains(progress.String(), expected) {
 			t.Errorf("got error %v and output %q, expected %q", err, &progress, expected)
@@ -194,19 +204,19 @@ func TestImportNamesWhatItLeavesOut(t *testing.T) {
 	}
 }
 
-func TestUnambiguousFurtherColumnsAreIgnored(t *testing.T) {
-	for _, text := range []string{
-		"reference,shard,balance,branch\na,0,1,230\nb,0,5,\n",
-		"Accounts,,\nExported,on,2020-01-31\nreference,shard,balance,status,status_changed_at\na,0,6,active,2020-01-31\n",
-		"reference,shard,balance,note\na,0,1,new\nb,0,5\n",
-		"reference,shard,balance,state\na,0,1,Schleswig-Holstein\nb,0,5,Household\n",
-		"reference;shard;balance;branch\na;0;1;230\nb;0;5\n",
-		"reference,shard,balance,frozen,frozen_reason,account_holder,threshold\na,0,6,yes,fraud,Ann,5\n",
-		"REFERENCE,SHARD,BALANCE,FROZEN,FROZENREASON,CARDHOLDER,LASTSTATEMENT,HOUSEHOLD_ID,MONTHLY_SPENDING\na,0,6,yes,fraud,Ann,May,7,8\n",
-		"reference,shard,balance,overdraft_limit,daily_debit_limit\na,0,1,0,500\nb,0,2,,500\nc,0,3\n",
-		"reference,shard,overdraft_limit,daily_debit_limit,balance\na,0,100,500,1\nb,0,100,500,5\n",
+func TestNamedColumnsAreIgnored(t *testing.T) {
+	for text, ignored := range map[string]string{
+		"reference,shard,balance,branch\na,0,1,230\nb,0,5,\n":                                                                               "Branch",
+		"Accounts,,\nExported,on,2020-01-31\nreference,shard,balance,status,status_changed_at\na,0,6,active,2020-01-31\n":                   "status_changed_at",
+		"reference,shard,balance,note\na,0,1,new\nb,0,5\n":                                                                                  "note",
+		"reference,shard,balance,state\na,0,1,Schleswig-Holstein\nb,0,5,Household\n":                                                        "state",
+		"reference;shard;balance;branch\na;0;1;230\nb;0;5\n":                                                                                "branch",
+		"reference,shard,balance,frozen,frozen_reason,account_holder,threshold\na,0,6,yes,fraud,Ann,5\n":                                    "frozen_reason account_holder threshold",
+		"REFERENCE,SHARD,BALANCE,FROZEN,FROZENREASON,CARDHOLDER,LASTSTATEMENT,HOUSEHOLD_ID,MONTHLY_SPENDING\na,0,6,yes,fraud,Ann,May,7,8\n": "frozenreason cardholder laststatement household_id monthly_spending",
+		"reference,shard,balance,overdraft_limit,daily_debit_limit\na,0,1,0,500\nb,0,2,,500\nc,0,3\n":                                       "",
+		"reference,shard,overdraft_limit,daily_debit_limit,balance\na,0,100,500,1\nb,0,100,500,5\n":                                         "",
 	} {
-		if genesis, _, err := importText(t, text, ImportOptions{}); err != nil || genesis.GetSupply() != 6 {
+		if genesis, _, err := importText(t, text, ImportOptions{IgnoredColumns: strings.Fields(ignored)}); err != nil || genesis.GetSupply() != 6 {
 			t.Errorf("%q has supply %d and error %v, expected 6", text, genesis.GetSupply(), err)
 		}
 	}
@@ -215,6 +225,7 @@ func TestUnambiguousFurtherColumnsAreIgnored(t *testing.T) {
 func TestThreeDigitColumnAfterBalanceIsAcceptedIfUnambiguous(t *testing.T) {
 	const rows = "reference,shard,balance,branch\na,0,1,230\n"
 	for text, options := range map[string]ImportOptions{rows: {ExpectedSupply: new(uint64(1))}, rows + "b,0,1000,231\n": {}} {
+		options.IgnoredColumns = []string{"branch"}
 		if _, _, err := importText(t, text, options); err != nil {
 			t.Errorf("%q: %v", text, err)
 		}

@@ -73,6 +73,10 @@ type ImportOptions struct {
 	ShardCount int
 	// Asset, if not empty, is the code that a currency column must have.
 	Asset string
+	// Scale is the asset's number of decimal places, or 0 if that is unknown.
+	Scale uint32
+	// IgnoredColumns names the columns whose values may be lost.
+	IgnoredColumns []string
 	// OutputDirectory receives BalancesDirectory and AccountMapFile.
 	OutputDirectory string
 	// ExpectedAccounts and ExpectedSupply are the source system's control totals. Nil skips a check.
@@ -90,19 +94,21 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 	if err != nil {
 		return nil, err
 	}
+	for _, name := range options.IgnoredColumns {
+		if err := reader.IgnoreColumn(name); err != nil {
+			return nil, fmt.Errorf("--ignore-column: %w", err)
+		}
+	}
 	if !reader.HasColumn(shardColumn) && !reader.HasColumn(regionColumn) {
 		return nil, errors.New("the header has neither a shard nor a region column")
 	}
-	if err := checkIgnoredColumns(reader); err != nil {
-		return nil, err
-	}
-	if ignored := reader.ListIgnoredColumns(); len(ignored) > 0 {
-		fmt.Fprintf(options.Progress, "Ignoring the columns %q\n", ignored)
+	if len(options.IgnoredColumns) > 0 {
+		fmt.Fprintf(options.Progress, "Ignoring the columns %q\n", options.IgnoredColumns)
 	}
 	m := &importer{
 		ImportOptions: options, reader: reader, regionGroups: map[string]uint32{}, limits: lineLimits{}, groupSizes: make([]int, options.ShardCount),
 	}
-	parse := func(part *csvinput.Reader) parsedPart { return parsePart(part, options.ShardCount) }
+	parse := func(part *csvinput.Reader) parsedPart { return parsePart(part, options.ShardCount, options.Scale) }
 	if err := mapInOrder(ctx, reader.SplitParts(), parse, m.addPart); err != nil {
 		return nil, err
 	}
@@ -244,8 +250,8 @@ func (m *importer) checkTable() error {
 		return fmt.Errorf("the file has %d accounts and no money, and the supply is fixed at genesis", m.rowCount)
 	}
 	fmt.Fprintf(m.Progress, "Checked %d accounts (%d treasury, %d frozen) with a supply of %d\n", m.rowCount, m.treasuryCount, m.frozenCount, m.supply)
-	if m.currency.name != "" {
-		fmt.Fprintf(m.Progress, "Every account has the currency %q, whose name the ledger does not store\n", m.currency.name)
+	if m.currency.name != "" && m.Asset == "" {
+		fmt.Fprintf(m.Progress, "Every account has the currency %q, which the ledger stores only with --asset\n", m.currency.name)
 	}
 	return nil
 }

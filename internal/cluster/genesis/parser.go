@@ -56,6 +56,7 @@ func (c *currencyValue) checkEqual(next currencyValue) error {
 type partParser struct {
 	reader             *csvinput.Reader
 	shardCount         int
+	scale              uint32
 	buffer             *chunk
 	regions            []string
 	regionIndexes      map[string]int
@@ -64,8 +65,8 @@ type partParser struct {
 	unsupportedColumns []unsupportedColumn
 }
 
-func parsePart(reader *csvinput.Reader, shardCount int) parsedPart {
-	p := &partParser{reader: reader, shardCount: shardCount, buffer: chunkBufferPool.Get().(*chunk), regionIndexes: map[string]int{}, limits: lineLimits{}}
+func parsePart(reader *csvinput.Reader, shardCount int, scale uint32) parsedPart {
+	p := &partParser{reader: reader, shardCount: shardCount, scale: scale, buffer: chunkBufferPool.Get().(*chunk), regionIndexes: map[string]int{}, limits: lineLimits{}}
 	p.unsupportedColumns = listUnsupportedColumns(reader)
 	defer chunkBufferPool.Put(p.buffer)
 	var err error
@@ -79,7 +80,7 @@ func parsePart(reader *csvinput.Reader, shardCount int) parsedPart {
 
 func (p *partParser) parseRow() error {
 	reference, referenceErr := p.reader.ParseIdentifier(referenceColumn)
-	balance, balanceErr := p.reader.ParseUint(balanceColumn)
+	balance, balanceErr := p.reader.ParseAmount(balanceColumn, p.scale)
 	isTreasury, treasuryErr := p.reader.ParseBool(treasuryColumn)
 	isFrozen, frozenErr := p.reader.ParseBool(frozenColumn)
 	code, codeErr := p.parseCode()
@@ -93,9 +94,16 @@ func (p *partParser) parseRow() error {
 	if reference == "" || len(reference) > block.MaxShortReferenceBytes {
 		return p.reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(reference), block.MaxShortReferenceBytes)
 	}
+	if strings.IndexByte(reference, 0) >= 0 {
+		return p.reader.Errorf(referenceColumn, "has a NUL character")
+	}
+	if err := p.reader.CheckUnknownColumns(); err != nil {
+		return fmt.Errorf("%w, which the ledger would lose: give the column the name of one that it imports, "+
+			"or pass --ignore-column for each of %q that does not change an account's meaning", err, p.reader.ListUnknownColumns())
+	}
 	for _, column := range p.unsupportedColumns {
 		if !column.isOrdinary(p.reader, column.index, balance) {
-			return p.reader.Errorf(column.index, "%s", column.remedy)
+			return p.reader.Errorf(column.index, "%s; if it does not change an account's meaning, pass --ignore-column", column.remedy)
 		}
 	}
 	if err := p.currency.checkEqual(currencyValue{name: p.reader.GetField(currencyColumn), line: p.reader.Line()}); err != nil {
@@ -106,11 +114,11 @@ func (p *partParser) parseRow() error {
 }
 
 // parseOptionalUint returns nil for an empty field.
-func (p *partParser) parseOptionalUint(column int, maximum uint64) (*uint64, error) {
+func (p *partParser) parseOptionalUint(column int, scale uint32, maximum uint64) (*uint64, error) {
 	if p.reader.GetField(column) == "" {
 		return nil, nil
 	}
-	value, err := p.reader.ParseUint(column)
+	value, err := p.reader.ParseAmount(column, scale)
 	if value > maximum {
 		err = p.reader.Errorf(column, "is above the limit of %d", maximum)
 	}
@@ -118,7 +126,7 @@ func (p *partParser) parseOptionalUint(column int, maximum uint64) (*uint64, err
 }
 
 func (p *partParser) parseCode() (uint16, error) {
-	code, err := p.parseOptionalUint(codeColumn, math.MaxUint16)
+	code, err := p.parseOptionalUint(codeColumn, 0, math.MaxUint16)
 	if code == nil {
 		return 0, nil
 	}
@@ -128,13 +136,13 @@ func (p *partParser) parseCode() (uint16, error) {
 // parseLimits takes an empty limit as none, and 0 as one that allows nothing.
 func (p *partParser) parseLimits() error {
 	var limits rowLimits
-	overdraft, err := p.parseOptionalUint(overdraftLimitColumn, block.MaxAmount)
+	overdraft, err := p.parseOptionalUint(overdraftLimitColumn, p.scale, block.MaxAmount)
 	if overdraft != nil {
 		limits.overdraft = *overdraft
 	}
 	for kind := block.DailyDebitLimit; kind < block.LimitKindCount && err == nil; kind++ {
 		var amount *uint64
-		amount, err = p.parseOptionalUint(dailyDebitLimitColumn+int(kind), block.MaxAmount)
+		amount, err = p.parseOptionalUint(dailyDebitLimitColumn+int(kind), p.scale, block.MaxAmount)
 		if amount != nil {
 			limits.others[kind] = block.NewLimit(*amount)
 		}

@@ -188,6 +188,9 @@ func runSubmissions(submit Submit, steps []reference.Step) []reference.Result {
 
 // runReads reads at height, unless steps need another one.
 func (d *Directory) runReads(ctx context.Context, height block.Height, steps []reference.Step) []reference.Result {
+	if steps[0].Kind == reference.StepReadOpeningAccount {
+		return d.readAccounts(ctx, 0, steps)
+	}
 	if steps[0].Kind == reference.StepReadEarlierOperation {
 		height = 0
 	}
@@ -227,7 +230,7 @@ func (d *Directory) readAccounts(ctx context.Context, height block.Height, steps
 		case !accounts[index].Exists:
 			results[index].Err = fmt.Errorf("account %d does not exist at height %d", ids[index], height)
 		default:
-			results[index] = reference.Result{Height: height, IsTreasury: accounts[index].Treasury}
+			results[index] = reference.Result{Height: height, IsTreasury: accounts[index].Treasury, Code: accounts[index].Code}
 		}
 	}
 	return results

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -109,6 +110,9 @@ func (s *Service) UpgradeReferences(ctx context.Context, request *pollardv1.Upgr
 		return nil, err
 	}
 	aliases, err := s.references.PlanAliases(ctx, request.GetReferences())
+	if err := checkReservable(aliases); err != nil {
+		return nil, err
+	}
 	if err == nil {
 		err = s.requireReserved(ctx, aliases...)
 	}
@@ -141,7 +145,21 @@ func (s *Service) planLoads(ctx context.Context, elements []*pollardv1.AccountRe
 			return nil, 0, connect.Errorf(connect.CodeNotFound, "references[%d]: account %d does not exist at height %d", index, accounts[index], height)
 		}
 	}
-	return s.references.PlanLoads(ctx, texts, accounts)
+	loads, height, err := s.references.PlanLoads(ctx, texts, accounts)
+	for index := 0; err == nil && index < len(loads); index++ {
+		err = checkReservable(loads[index].ListReservations())
+	}
+	return loads, height, err
+}
+
+// checkReservable refuses what a shard would. A lookup accepts a NUL, which a reference from before cluster version 5 may have.
+func checkReservable(reservations []block.Operation) error {
+	for index := range reservations {
+		if text := reservations[index].Reference; strings.IndexByte(text, 0) >= 0 {
+			return connect.Errorf(connect.CodeInvalidArgument, "reference %q has a NUL character", text)
+		}
+	}
+	return nil
 }
 
 // reservation is an element of a batch that is already an operation.

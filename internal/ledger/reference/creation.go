@@ -13,6 +13,8 @@ const (
 	creationReserving
 	// creationReadingAccount compares the request with the account of an imported or loaded reference.
 	creationReadingAccount
+	// creationReadingOpeningAccount follows if an imported account has another code by now.
+	creationReadingOpeningAccount
 	creationCreating
 	// creationCheckingMark reads whether Answer is about a marked plain creation: see MarkPlainCreation.
 	creationCheckingMark
@@ -60,6 +62,8 @@ func (c *Creation) GetStep() Step {
 		return Step{Kind: StepReserve, Shard: c.reservation.Details.Shard, Operation: &c.reservation}
 	case creationReadingAccount:
 		return Step{Kind: StepReadAccount, Shard: shard, Height: c.minHeight, Account: c.lookup.Account}
+	case creationReadingOpeningAccount:
+		return Step{Kind: StepReadOpeningAccount, Shard: shard, Account: c.lookup.Account}
 	case creationCreating:
 		return Step{Kind: StepCreate, Shard: shard, Operation: &c.Operation}
 	case creationCheckingMark:
@@ -79,7 +83,7 @@ func (c *Creation) HandleResult(result Result) {
 	case creationReserving:
 		c.reservationAnswer = &result.Receipt
 		c.startLookup()
-	case creationReadingAccount:
+	case creationReadingAccount, creationReadingOpeningAccount:
 		c.handleAccount(result)
 	case creationCreating:
 		c.handleCreation(result.Receipt)
@@ -114,13 +118,17 @@ func (c *Creation) maybeFinishLookup() {
 }
 
 func (c *Creation) handleAccount(result Result) {
-	switch shard, account := c.Operation.Details.Shard, c.lookup.Account; {
+	request, account := c.Operation.Details, c.lookup.Account
+	isSameKind := account.Asset(c.ledger.ShardCount) == request.Asset && result.IsTreasury == request.Treasury
+	switch shard := request.Shard; {
 	case result.Err != nil:
 		c.setAnswer(receipt.NewRefused(shard, receipt.RefusalUnavailable))
-	case account.Asset(c.ledger.ShardCount) != c.Operation.Details.Asset, result.IsTreasury != c.Operation.Details.Treasury:
+	case isSameKind && result.Code != request.AccountCode && c.state == creationReadingAccount && c.ledger.IsImported(account):
+		c.state = creationReadingOpeningAccount
+	case !isSameKind || result.Code != request.AccountCode:
 		c.setAnswer(receipt.Receipt{Status: receipt.StatusRefused, Refusal: receipt.RefusalConflict, Shard: shard, Account: account})
 	default:
-		c.ReadHeight = result.Height
+		c.ReadHeight = c.minHeight
 		c.setAnswer(receipt.Receipt{Status: receipt.StatusFinal, Shard: shard, Account: account})
 	}
 }

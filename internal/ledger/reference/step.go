@@ -42,6 +42,8 @@ const (
 	StepSearchShards
 	// StepReadAccount reads Account at Height or above.
 	StepReadAccount
+	// StepReadOpeningAccount reads it at height 0.
+	StepReadOpeningAccount
 	// StepReserve and StepCreate submit Operation, and wait until it is final.
 	StepReserve
 	StepCreate
@@ -65,6 +67,7 @@ type Result struct {
 	// Recorded is nil if no operation has the ID.
 	Recorded   *block.Operation
 	IsTreasury bool
+	Code       uint16
 	// Receipt answers a submission.
 	Receipt receipt.Receipt
 }

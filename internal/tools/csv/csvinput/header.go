@@ -1,6 +1,7 @@
 package csvinput
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"regexp"
@@ -21,8 +22,10 @@ type header struct {
 	separator rune
 	// fieldCount counts all fields, and width those up to the last one that has a name.
 	fieldCount, width int
-	// ignored has the names that match no column.
-	ignored []string
+	// names has the fields up to width. One without text is "column N", counted from 1.
+	names []string
+	// unknownIndexes lists the fields up to width that match no column.
+	unknownIndexes []int
 	// fieldIndexes has each column's index in a row, or -1.
 	fieldIndexes []int
 	// numericColumns lists the columns with IsNumeric that the file has.
@@ -93,7 +96,6 @@ func matchHeader(text string, separator rune, columns []Column) header {
 		}
 		name := normalizeName(field)
 		isName := func(candidate string) bool { return normalizeName(candidate) == name }
-		previousMatchCount := result.matchCount
 		for index, column := range columns {
 			if !isName(column.Name) && !slices.ContainsFunc(column.Aliases, isName) {
 				continue
@@ -104,8 +106,11 @@ func matchHeader(text string, separator rune, columns []Column) header {
 			result.fieldIndexes[index] = fieldIndex
 			result.matchCount++
 		}
-		if result.matchCount == previousMatchCount && hasText(field) {
-			result.ignored = append(result.ignored, strings.TrimSpace(field))
+	}
+	for fieldIndex, field := range fields[:result.width] {
+		result.names = append(result.names, cmp.Or(strings.TrimSpace(field), fmt.Sprint("column ", fieldIndex+1)))
+		if !slices.Contains(result.fieldIndexes, fieldIndex) {
+			result.unknownIndexes = append(result.unknownIndexes, fieldIndex)
 		}
 	}
 	for index, column := range columns {

@@ -22,7 +22,11 @@ var (
 
 // ParseUint returns the value as a non-negative integer. Digit grouping and a fraction of zeros are
 // accepted, unless the value has two readings.
-func (r *Reader) ParseUint(column int) (uint64, error) {
+func (r *Reader) ParseUint(column int) (uint64, error) { return r.ParseAmount(column, 0) }
+
+// ParseAmount is ParseUint for minor units of an asset with scale decimal places. If it has any, a value such as 2500.00 may be
+// in major units, and is an error.
+func (r *Reader) ParseAmount(column int, scale uint32) (uint64, error) {
 	text := r.GetField(column)
 	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return value, nil
@@ -31,6 +35,10 @@ func (r *Reader) ParseUint(column int) (uint64, error) {
 	integer, fraction, err := splitNumber(text, r.header.separator == ',' && !strings.Contains(text, "."))
 	if err != nil {
 		return 0, r.Errorf(column, "%w", err)
+	}
+	if scale > 0 && fraction != "" && strings.Trim(integer+fraction, "0") != "" {
+		return 0, r.Errorf(column, "has decimal places, so it may be in major units: expected an integer in minor units, of which one major unit has 1%s",
+			strings.Repeat("0", int(scale)))
 	}
 	if strings.Trim(fraction, "0") != "" {
 		return 0, r.Errorf(column, "is not an integer")

@@ -136,9 +136,6 @@ func (r *Reader) Line() int { return r.line }
 // HasColumn reports whether the file has the column.
 func (r *Reader) HasColumn(column int) bool { return r.header.fieldIndexes[column] >= 0 }
 
-// ListIgnoredColumns returns the names in the header that match none of the caller's columns.
-func (r *Reader) ListIgnoredColumns() []string { return r.header.ignored }
-
 // GetField returns the current row's value without surrounding spaces, or "" if it has none.
 func (r *Reader) GetField(column int) string {
 	index := r.header.fieldIndexes[column]
