@@ -36,7 +36,8 @@ func (s *session) isSnapshotDue(manifest *location.Manifest) bool {
 	if history.GetVerifiedManifest() == 0 || manifest.PendingSnapshot != "" || manifest.Snapshot != previous.GetName() || manifest.IsRepairPending(history) {
 		return false
 	}
-	if location.IsIncomplete(previous) {
+	// No restore can start from a snapshot that a lost block follows.
+	if location.IsIncomplete(previous) || uint64(manifest.GetLastLostHeight()) > previous.GetHeight() {
 		return true
 	}
 	if uint64(manifest.Height) <= previous.GetHeight() {

@@ -87,6 +87,7 @@ type Replica struct {
 	history    *historyCopier
 	rebuilder  *rebuilder
 	snapshots  *snapshotInstaller
+	archive    *archivedHeightKeeper
 	peerServer *peerServer
 	reader     *reader
 	standby    *standby
@@ -110,6 +111,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.history = newHistoryCopier(r.env, r.storage, r.repairer)
 	r.rebuilder = &rebuilder{env: r.env, storage: r.storage, repairer: r.repairer}
 	r.snapshots = &snapshotInstaller{env: r.env, storage: r.storage, repairer: r.repairer}
+	r.archive = &archivedHeightKeeper{env: r.env, storage: r.storage}
 	r.peerServer = newPeerServer(r.env, r.storage, r.cache)
 	r.standby = &standby{env: r.env, storage: r.storage}
 	r.leadership = &leadership{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
@@ -294,6 +296,7 @@ func (r *Replica) tick() bool {
 	r.candidate.tick()
 	r.committer.advance()
 	r.tickRepairs()
+	r.archive.tick()
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
 	r.leadership.tick()
 	summary := r.summarizeBacklog()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -76,15 +74,8 @@ func maySatisfy(env *environment, member *peers.Member, predicate func(*wire.Rep
 }
 
 func requestExpiry(env *environment, height uint64) {
-	config := proto.CloneOf(env.view.Config)
 	env.Logger.Warn("no replica has the shard's blocks; expiring the history up to the location's snapshot in order to install that", "height", height)
-	config.History.RequestedHeight = height
-	change := &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}
-	env.Chain.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(err error) {
-		if err != nil {
-			env.Logger.Debug("the request for an expiry was not committed", "error", err)
-		}
-	})
+	proposeConfigChange(env, func(next *wire.Config) { next.History.RequestedHeight = height })
 }
 
 // install opens the old store again after a failure.

@@ -70,6 +70,9 @@ func (s *Store) WithContext(ctx context.Context) *Store {
 // GetColdNumber returns the newest block that is read from the location, or 0.
 func (s *Store) GetColdNumber() block.Number { return s.cold.Load().Number }
 
+// GetColdHeight returns the height of block GetColdNumber, or 0.
+func (s *Store) GetColdHeight() block.Height { return s.cold.Load().Height }
+
 // ForEachRead calls read with each index below count, and returns the first error. The calls overlap if they may wait for
 // the location.
 func (s *Store) ForEachRead(count int, read func(index int) error) error {

@@ -156,6 +156,15 @@ func TestRestoreStartsFromTheNewestUsableSnapshot(t *testing.T) {
 	}
 }
 
+func TestRestoreArchivesEveryBlockThatItsStoresLack(t *testing.T) {
+	t.Parallel()
+	restored, _, err := restoreConfig(t, newLocation(t, nil), Options{IsReadOnly: true})
+	requireNoError(t, err)
+	if coldHeight, archivedHeight := restored.GetHistory().GetColdHeight(), restored.GetArchivedHeight(); coldHeight != 40 || archivedHeight != 43 {
+		t.Errorf("the cold height is %d and the archived height %d, expected 40 and 43, where the snapshot's last part ends", coldHeight, archivedHeight)
+	}
+}
+
 func getGeneration(restored *wire.Config) uint32 {
 	return restored.GetGenerations()[len(restored.GetGenerations())-1].GetNumber()
 }

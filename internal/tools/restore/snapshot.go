@@ -67,7 +67,8 @@ func (r *restorer) continueHistory(verifiedNumber uint64) {
 		history.VerifiedHeight, history.VerifiedChainHash = uint64(head.Height), head.ChainHash
 	}
 	history.ColdHeight, history.ColdTimestamp, history.ColdParentHash = r.snapshot.GetHeight(), r.snapshot.GetTimestamp(), r.coldParentHash[:]
-	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), history.GetColdHeight()
+	// Each store starts after its own part of the snapshot, which may end above the cold height.
+	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), location.GetEndHeight(r.snapshot)
 }
 
 // readColdRecord returns the record at the snapshot's height, the first one that the orderers keep, and sets coldParentHash.
