@@ -134,7 +134,7 @@ func (h *Head) createNext(ctx context.Context, next Manifest) (*Head, error) {
 	if err := h.prepareNext(ctx, &next); err != nil {
 		return nil, err
 	}
-	if err := createManifest(ctx, h.objects, &next); err != nil {
+	if err := createManifest(h.anchorWrites(ctx), h.objects, &next); err != nil {
 		return nil, err
 	}
 	return &Head{Manifest: next, objects: h.objects}, nil
@@ -149,9 +149,18 @@ func (h *Head) prepareNext(ctx context.Context, next *Manifest) (err error) {
 		}
 		return writeVersionMarker(ctx, h.objects)
 	}
-	// A directory whose file system is no longer mounted accepts writes. They must not continue the sequence there.
+	// A location that was emptied or rolled back accepts writes. They must not continue the sequence there.
 	_, err = h.CheckStored(ctx)
 	return err
+}
+
+// anchorWrites returns the context for the next manifest, and for the objects that it will list without a read-back.
+func (h *Head) anchorWrites(ctx context.Context) context.Context {
+	if h.Number == 0 {
+		return ctx
+	}
+	name := FormatManifestName(h.Number)
+	return objectstore.WithAnchor(ctx, name, newMissingError(h.objects, name))
 }
 
 // ReadBlocks yields the blocks from height first to last. An error ends the sequence. It makes concurrent requests, none

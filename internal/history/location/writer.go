@@ -139,7 +139,7 @@ func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock)
 	}
 	err := parallel.ForEach(len(chunks), maxConcurrentWrites, func(index int) error {
 		chunk := &chunks[index]
-		return writeChunk(ctx, w.head.objects, chunk, blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
+		return writeChunk(w.head.anchorWrites(ctx), w.head.objects, chunk, blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
 	})
 	if err != nil {
 		return err
@@ -203,7 +203,7 @@ func (w *Writer) listChunks(ctx context.Context, chunks []Span, weight uint64) (
 	w.Next.Height, w.Next.ChainHash, w.Next.Weight = w.getTip().height, w.getTip().hash.String(), w.Next.Weight+weight
 	for _, chunk := range chunks {
 		w.newChunkCount, w.newChunkBytes = w.newChunkCount+1, w.newChunkBytes+chunk.estimateSize()
-		if w.Next.Spans, err = appendSpan(ctx, w.head.objects, w.Next.Spans, chunk); err != nil {
+		if w.Next.Spans, err = appendSpan(w.head.anchorWrites(ctx), w.head.objects, w.Next.Spans, chunk); err != nil {
 			return err
 		}
 	}
@@ -216,7 +216,7 @@ func (w *Writer) WriteChainState(ctx context.Context) (err error) {
 		return errors.New("the first block of the chain has no configuration")
 	}
 	if w.newChunkCount > 0 && w.backfill == nil {
-		w.Next.ChainState, err = w.head.writeChainState(ctx, w.state)
+		w.Next.ChainState, err = w.head.writeChainState(w.head.anchorWrites(ctx), w.state)
 		w.newChunkCount, w.newChunkBytes = 0, 0
 	}
 	return err

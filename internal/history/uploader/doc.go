@@ -31,6 +31,7 @@
 //   - If the location has lost a manifest that was read back, nothing expires until the operator runs set-history again.
 //     That needs a snapshot which covers all expired history.
 //   - If an object is lost or changed after its read-back, expiry stops before the heights that need it, until a repair.
+//   - While a directory is not mounted, its mount point gets no chunk or manifest.
 //   - If each host has a local directory of the same path, no read-back succeeds, and so nothing expires.
 //   - If the location has final blocks that the chain lacks, or a later generation, the node proposes no blocks.
 package uploader

@@ -32,18 +32,19 @@ type directoryStore string
 
 func (d directoryStore) String() string { return string(d) }
 
-func (d directoryStore) WriteObject(_ context.Context, name string, data []byte) error {
-	return d.publishObject(name, data, os.Rename)
+func (d directoryStore) WriteObject(ctx context.Context, name string, data []byte) error {
+	return d.runAnchored(ctx, name, func() error { return d.publishObject(name, data, os.Rename) })
 }
 
-func (d directoryStore) CreateObject(_ context.Context, name string, data []byte) error {
-	return d.publishObject(name, data, func(temporary, target string) error {
+func (d directoryStore) CreateObject(ctx context.Context, name string, data []byte) error {
+	link := func(temporary, target string) error {
 		err := os.Link(temporary, target)
 		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
 			return d.createWithoutLink(name, data)
 		}
 		return err
-	})
+	}
+	return d.runAnchored(ctx, name, func() error { return d.publishObject(name, data, link) })
 }
 
 // RemoveObject also removes the directories below the location that become empty.
