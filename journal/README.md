@@ -336,6 +336,10 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [Limits of disks, logs and calibration](limits-of-hosts.md)
 - [A node that was moved out of a shard and back deleted a final block](operator-returned-replica-deletes-final-block.md)
 - [The automatic repair deleted the only copies of final blocks](repair-deletes-acknowledged-bodies.md)
+- [The archived height did not say what the nodes lack](archived-height-misses-snapshot-parts.md)
+- [An unmounted location received a chunk on the local disk](unmounted-location-gets-a-chunk.md)
+- [`archive` set no location if no block was old enough](archive-sets-no-location.md)
+- [`backup` succeeded although the only generation manifest was missing](backup-passes-a-missing-manifest.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md) **(open)**
 - [A replica's rebuild needed space for all expired history](rebuild-keeps-expired-history.md)
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)

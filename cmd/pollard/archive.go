@@ -47,7 +47,7 @@ set-history', which needs the cluster scope. The command deletes nothing if the 
 			return printJSON(command, map[string]any{"archived_height": height})
 		}
 		if height == 0 {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "No block is old enough to archive. %s has a backup\n", options.Objects)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "No block is old enough to archive. %s has a backup, to which the cluster uploads continuously\n", options.Objects)
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks up to height %d are archived in %s, to which the cluster uploads continuously\n", height, options.Objects)

@@ -73,6 +73,9 @@ func (m *Manifest) getNextNumber() uint64 {
 	return m.Number + 1
 }
 
+// LacksNextManifest reports whether h, the newest head, announces a generation's first manifest. That is lost, or not yet written.
+func (h *Head) LacksNextManifest() bool { return h.NextGeneration != nil }
+
 // GetGeneration returns the generation whose manifests follow m.
 func (m *Manifest) GetGeneration() block.Generation {
 	switch {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -30,35 +31,57 @@ func Archive(ctx context.Context, options Options, height block.Height) (block.H
 	if err != nil {
 		return 0, err
 	}
-	height = max(height, block.Height(settings.GetArchivedHeight()))
-	if height == 0 {
-		return 0, nil
+	archivedHeight := block.Height(settings.GetArchivedHeight())
+	height = max(height, archivedHeight)
+	switch {
+	case historyLocation == "":
+		historyLocation, err = options.Objects.String(), adoptBackup(ctx, options, stored.Head, height)
+	case height == archivedHeight && height <= stored.GetLastLostHeight():
+		return height, nil
+	case height > 0: // The nodes read their own location back.
+		err = Verify(ctx, stored.Head, height, height, options.Progress)
 	}
-	firstVerified := height // The nodes read their own location back.
-	if historyLocation == "" {
-		firstVerified = 1
-	}
-	if err := Verify(ctx, stored.Head, firstVerified, height, options.Progress); err != nil {
+	if err != nil || height == 0 {
 		return 0, err
 	}
-	entry, _, err := stored.NewReader().ReadBlock(ctx, height)
+	return raiseArchivedHeight(ctx, options, stored.Head, historyLocation, height)
+}
+
+// adoptBackup verifies the blocks of head up to height, which may be 0, and makes its location the cluster's.
+func adoptBackup(ctx context.Context, options Options, head *location.Head, height block.Height) error {
+	if err := Verify(ctx, head, 1, height, options.Progress); err != nil {
+		return err
+	}
+	var age time.Duration
+	if head.Height > 0 {
+		entry, _, err := head.NewReader().ReadBlock(ctx, max(height, 1))
+		if err != nil {
+			return err
+		}
+		age = time.Since(entry.Timestamp.Time())
+	}
+	return setHistoryLocation(ctx, options.Cluster, head, age)
+}
+
+// raiseArchivedHeight requests the expiry of the blocks up to height, and waits for it.
+func raiseArchivedHeight(ctx context.Context, options Options, head *location.Head, historyLocation string, height block.Height) (block.Height, error) {
+	getArchivedHeight := func() (_ block.Height, isValid bool, _ error) {
+		settings, err := callMethod(ctx, options.Cluster, services.GetBackupSettings, new(pollardv1.GetBackupSettingsRequest))
+		return block.Height(settings.GetArchivedHeight()), true, err
+	}
+	entry, _, err := head.NewReader().ReadBlock(ctx, height)
 	if err != nil {
 		return 0, err
 	}
-	if historyLocation == "" {
-		historyLocation = options.Objects.String()
-		if err := setHistoryLocation(ctx, options.Cluster, stored.Head, time.Since(entry.Timestamp.Time())); err != nil {
-			return 0, err
-		}
-	}
 	request := &pollardv1.SetArchiveRequest{Location: historyLocation, Height: uint64(height), ChainHash: entry.ChainHash.String()}
 	if err := changeConfig(ctx, options.Cluster, services.SetArchive, request); err != nil {
+		// The cluster refuses a height that its own expiry has passed meanwhile.
+		if archivedHeight, _, readErr := getArchivedHeight(); connect.CodeOf(err) == connect.CodeFailedPrecondition && readErr == nil && archivedHeight > height {
+			return archivedHeight, nil
+		}
 		return 0, err
 	}
-	return height, options.waitForHeight(ctx, "snapshot and read-back", height, func() (block.Height, bool, error) {
-		settings, err := callMethod(ctx, options.Cluster, services.GetBackupSettings, new(pollardv1.GetBackupSettingsRequest))
-		return block.Height(settings.GetArchivedHeight()), true, err
-	})
+	return height, options.waitForHeight(ctx, "snapshot and read-back", height, getArchivedHeight)
 }
 
 // setHistoryLocation makes the location of head the cluster's. The retention is at least age, so nothing expires at once

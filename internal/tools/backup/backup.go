@@ -88,7 +88,7 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 	switch settings := r.getSettings(); {
 	case r.isHistoryLocation():
 		result.Head, err = r.waitForUpload(ctx, lastHeight)
-	case r.head.IsCopy() || r.head.Height != lastHeight || !reflect.DeepEqual(r.head.Settings, settings):
+	case r.head.IsCopy() || r.head.LacksNextManifest() || r.head.Height != lastHeight || !reflect.DeepEqual(r.head.Settings, settings):
 		if err = r.writeBlocks(ctx, lastHeight, settings); err == nil {
 			result.Head, result.WrittenBytes = r.writer.Head(), r.writer.WrittenBytes
 		}
@@ -180,8 +180,11 @@ func (r *run) waitForUpload(ctx context.Context, height block.Height) (*location
 		if err != nil {
 			return 0, false, err
 		}
+		if head.IsEmpty() || head.LacksNextManifest() || head.Number < r.settings.GetVerifiedManifest() {
+			return head.Height, false, nil
+		}
 		// After a loss, a restore needs the snapshot that the cluster is about to write.
-		return head.Height, !head.IsEmpty() && head.CheckRestorable(ctx) == nil, nil
+		return head.Height, head.CheckRestorable(ctx) == nil, nil
 	})
 	return head, err
 }

@@ -34,6 +34,9 @@ type fakeCluster struct {
 	findErr                    error
 	historyErr                 error
 	generation, clusterVersion uint32
+	verifiedManifest           uint64
+	// passedHeight expires just before SetArchive.
+	passedHeight uint64
 }
 
 func newFakeCluster(t *testing.T, seed uint64, blockCount int) *fakeCluster {
@@ -81,10 +84,15 @@ func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollard
 func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
 	return &pollardv1.GetBackupSettingsResponse{
 		ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion, LostRanges: c.lostRanges,
+		VerifiedManifest: c.verifiedManifest,
 	}, nil
 }
 
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
+	if c.passedHeight > request.GetHeight() {
+		c.archived = &pollardv1.SetArchiveRequest{Location: request.GetLocation(), Height: c.passedHeight}
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "the height is below the archived height")
+	}
 	c.archived = request
 	return new(pollardv1.SetArchiveResponse), nil
 }
