@@ -56,3 +56,38 @@ func TestSnapshotFollowsALostChunk(t *testing.T) {
 		return ""
 	})
 }
+
+func TestRequestedExpiryPassesLostHistory(t *testing.T) {
+	t.Parallel()
+	s := startArchivedScenario(t)
+	s.loseChunk(1)
+	s.payWithReferences(1)
+	s.expireAllBlocks()
+}
+
+func TestEmptyShardIsRebuiltFromASnapshotAboveLostHistory(t *testing.T) {
+	t.Parallel()
+	s := startArchivedScenario(t)
+	s.loseChunk(1)
+	lookups := s.payWithReferences(1)
+	replicas, restart := s.crashUploadedShard()
+	s.deleteStores(replicas)
+	restart()
+	s.requireRecovery()
+	if s.failure == nil {
+		s.requireFinalLookups(lookups)
+	}
+}
+
+func TestEmptyShardReportsAnUnreadableLocation(t *testing.T) {
+	t.Parallel()
+	s := startArchivedScenario(t)
+	replicas, restart := s.crashUploadedShard()
+	s.deleteStores(replicas)
+	undo := s.setLocationFaults(locationFaults{isDown: true}, replicas...)
+	restart()
+	s.runFor(10 * time.Second)
+	s.requireProblem("block 1, nor has the history location")
+	undo()
+	s.requireRecovery()
+}

@@ -44,7 +44,7 @@ func (e *expiry) tick() {
 		return
 	}
 	e.isBusy, e.lastTime = true, e.Loop.Now()
-	e.Chain.FindHeight(block.NewTimestamp(e.Chain.LedgerTime().Time().Add(-e.getRetention())), func(expired block.Height, err error) {
+	e.findExpiredHeight(history, func(expired block.Height, err error) {
 		e.post(func() {
 			height := min(max(uint64(expired), history.GetRequestedHeight()), history.GetSnapshot().GetHeight())
 			e.isBusy = err == nil && height > history.GetColdHeight()
@@ -55,6 +55,17 @@ func (e *expiry) tick() {
 			}
 		})
 	})
+}
+
+// findExpiredHeight returns the newest height that is older than the retention, or 0 if that is cold already. A search among
+// the cold heights would read the location, which may have lost them.
+func (e *expiry) findExpiredHeight(history *wire.HistoryConfig, done func(block.Height, error)) {
+	limit := block.NewTimestamp(e.Chain.LedgerTime().Time().Add(-e.getRetention()))
+	if uint64(limit) < history.GetColdTimestamp() {
+		done(0, nil)
+		return
+	}
+	e.Chain.FindHeight(limit, done)
 }
 
 // expireHeight proposes height as the cold height if the location holds what the cluster would then delete.

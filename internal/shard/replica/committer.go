@@ -38,6 +38,8 @@ type progress struct {
 	// No read of the location starts before locationRetryTick.
 	isReadingLocation bool
 	locationRetryTick int
+	// locationErr is the failure of the last such read, until the next commit.
+	locationErr error
 	// noSourceTick, if not 0, is the time since which no peer could supply the next block.
 	noSourceTick int
 	// verifiedNumber is the tip whose hash was last compared with the chain's.
@@ -94,7 +96,7 @@ func (c *committer) commitNextEntry() {
 		c.storage.handleError(c.storage.id, err)
 		return
 	}
-	c.storage.tip, c.entries = *entry, c.entries[1:]
+	c.storage.tip, c.entries, c.locationErr = *entry, c.entries[1:], nil
 	c.onCommitted(entry, encoded)
 	c.cache.removeObsolete()
 }

@@ -12,7 +12,7 @@
 // history location. One that is empty, damaged or far behind copies a peer's store, without its cold blocks (repairer.go).
 // Copies are paced so that they delay other traffic by about 10 ms. If no peer can supply one for 3 s, or for 30 s after an
 // I/O error, the replica is rebuilt from the intact bodies of all replicas and the location (rebuilder.go). It starts from
-// the location's snapshot if that is over 2,048 blocks ahead of every copy.
+// the location's snapshot if that is over 2,048 blocks, or any lost history, ahead of every copy.
 //
 // From cluster version 5, an empty replica copies only a snapshot if its source has more history than state, and at least
 // 128 MiB. It counts in the majority while it copies the history (history_copier.go), and leads only if no complete replica

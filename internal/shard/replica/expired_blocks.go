@@ -105,6 +105,7 @@ func (c *committer) readLocation(readBlocks func(*store.Store) ([]store.Exported
 
 func (c *committer) handleExpiredBlocks(first block.Number, blocks []store.ExportedBlock, err error) {
 	c.repairer.recordLocationResult(err)
+	c.locationErr = err
 	if err != nil {
 		c.locationRetryTick = c.env.ticks + resendTicks
 		return

@@ -102,6 +102,9 @@ func (r *Replica) describeProblem(summary leader.Summary) string {
 		return "no majority of the shard's replicas is reachable"
 	case env.condition.DiskLow:
 		return "the disk is nearly full"
+	case r.committer.locationErr != nil && r.storage.countMissingBlocks() > 0:
+		return fmt.Sprintf("no reachable replica has supplied the body of ordered block %d, nor has the history location: %v",
+			r.storage.tip.Header.Number+1, r.committer.locationErr)
 	case r.committer.bodies.isOverdue(env, r.storage.tip.Header.Number+1),
 		current != nil && current.leader == nil && r.storage.countMissingBlocks() > 0 && env.ticks-current.waitTick > waitTicks:
 		return fmt.Sprintf("no reachable replica has supplied the body of ordered block %d", r.storage.tip.Header.Number+1)

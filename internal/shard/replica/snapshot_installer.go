@@ -11,8 +11,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// snapshotInstaller replaces a store that is far behind the history location's snapshot with that snapshot, if every other copy of
-// the shard is known to be behind it too. The committer then reads the later blocks from the location.
+// snapshotInstaller replaces a store that is far behind the history location's snapshot, or behind lost history, with that snapshot,
+// if every other copy of the shard is known to be behind it too. The committer then reads the later blocks from the location.
 //
 // Such a store has none of the snapshot's blocks, and the cluster may depend on the location only up to the cold height. So the
 // installer first has that height raised, as `pollard archive` does. See journal/rebuilding-from-the-location.md.
@@ -54,11 +54,20 @@ func expireUpToSnapshot(env *environment) bool {
 // isNeeded is false while a peer that may have the blocks is merely down, or is opening or rebuilding its store.
 func (i *snapshotInstaller) isNeeded(snapshot *wire.ShardSnapshot) bool {
 	number := block.Number(snapshot.GetNumber())
-	if !i.storage.isInService() || i.storage.isChanging || i.repairer.isCopying() ||
-		number <= i.storage.tip.Header.Number+block.Number(i.env.Tuning.RepairGap) || !i.repairer.isCoveredBy(number) {
+	if !i.storage.isInService() || i.storage.isChanging || i.repairer.isCopying() || !i.repairer.isCoveredBy(number) {
+		return false
+	}
+	if number <= i.storage.tip.Header.Number+block.Number(i.env.Tuning.RepairGap) && !i.isReplayBlocked(snapshot) {
 		return false
 	}
 	return !mayAnyPeerSatisfy(i.env, func(status *wire.ReplicaStatus) bool { return block.Number(status.GetNumber()) >= number })
+}
+
+// isReplayBlocked reports whether the location has lost a height between the store's tip and snapshot.
+func (i *snapshotInstaller) isReplayBlocked(snapshot *wire.ShardSnapshot) bool {
+	return slices.ContainsFunc(i.env.view.Config.GetHistory().GetLostRanges(), func(lost *wire.LostRange) bool {
+		return lost.GetLastHeight() > uint64(i.storage.tip.Height) && lost.GetFirstHeight() <= snapshot.GetHeight()
+	})
 }
 
 // mayAnyPeerSatisfy is false only if each peer is dead or lost, or has an open store that fails predicate.
