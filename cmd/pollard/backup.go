@@ -44,16 +44,8 @@ the location lacks are copied.` + locationHelp,
 		if err != nil {
 			return err
 		}
-		var repaired *backup.RepairResult
-		if *shouldRepair {
-			if repaired, err = repairLocation(command, options); err != nil {
-				return err
-			}
-		}
-		result, err := backup.Write(command.Context(), options)
-		if err == nil && *shouldVerify {
-			err = verifyLocation(command, result.Head, options.Progress)
-		}
+		result, repaired, err := backup.Update(command.Context(), options, backup.UpdateSteps{ShouldRepair: *shouldRepair, ShouldVerify: *shouldVerify})
+		printRepair(command, repaired)
 		if err = errors.Join(err, describeNewLoss(repaired)); err != nil {
 			return err
 		}

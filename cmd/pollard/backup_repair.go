@@ -13,19 +13,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/tools/backup"
 )
 
-func repairLocation(command *cobra.Command, options backup.Options) (*backup.RepairResult, error) {
-	result, err := backup.Repair(command.Context(), options)
-	if err == nil && result.IsChanged {
+// printRepair takes a result that may be nil.
+func printRepair(command *cobra.Command, result *backup.RepairResult) {
+	if result != nil && result.IsChanged {
 		fmt.Fprintf(command.ErrOrStderr(), "%s lists the repaired objects\n", location.FormatManifestName(result.Number))
 	}
-	return result, err
-}
-
-func verifyLocation(command *cobra.Command, head *location.Head, progress backup.ProgressFunc) error {
-	if err := backup.Verify(command.Context(), head, 1, head.Height, progress); err != nil {
-		return err
-	}
-	return backup.VerifySnapshots(command.Context(), head, progress)
 }
 
 // checkWithoutCluster returns the location's newest head.
@@ -40,13 +32,14 @@ func checkWithoutCluster(command *cobra.Command, target string, timeout time.Dur
 		if err := checkBucket(command, options.Objects); err != nil {
 			return nil, err
 		}
-		if repaired, err = repairLocation(command, options); err != nil {
+		if repaired, err = backup.Repair(command.Context(), options); err != nil {
 			return nil, err
 		}
+		printRepair(command, repaired)
 		head = repaired.Head
 	}
 	if shouldVerify {
-		err = verifyLocation(command, head, options.Progress)
+		err = backup.VerifyAll(command.Context(), head, options.Progress)
 	}
 	return head, errors.Join(cmp.Or(err, head.CheckRestorable(command.Context())), describeNewLoss(repaired))
 }

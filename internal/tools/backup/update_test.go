@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"context"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// observedClient calls afterCall after each call.
+type observedClient struct {
+	fakeClient
+	afterCall func()
+}
+
+func (c observedClient) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	defer c.afterCall()
+	return c.fakeClient.Call(ctx, request)
+}
+
+func TestUpdateRepairsASnapshotThatAppearsAfterItsRepair(t *testing.T) {
+	cluster, objects := newFakeCluster(t, 1, 10), objectstoretest.New("memory")
+	requireNoError(t, cluster.writeBackup(t, objects))
+	options, isListed := cluster.newOptions(objects), false
+	// The repair has read the newest manifest before it calls the cluster, and finds nothing to commit.
+	options.Cluster = observedClient{fakeClient{cluster}, func() {
+		if isListed {
+			return
+		}
+		isListed = true
+		head, err := location.Open(t.Context(), objects)
+		requireNoError(t, err)
+		snapshot := &wire.HistorySnapshot{Height: uint64(head.Height), ChainState: head.ChainState}
+		for range cluster.Genesis.GetShardCount() {
+			snapshot.Shards = append(snapshot.Shards, &wire.ShardSnapshot{Name: "shards/deleted", Number: 1, Height: uint64(head.Height)})
+		}
+		name, err := head.WriteSnapshot(t.Context(), snapshot)
+		requireNoError(t, err)
+		_, err = head.Amend(t.Context(), func(next *location.Manifest) { next.PendingSnapshot = name })
+		requireNoError(t, err)
+	}}
+	_, repaired, err := Update(t.Context(), options, UpdateSteps{ShouldRepair: true, ShouldVerify: true})
+	if err != nil || !repaired.IsChanged {
+		t.Fatalf("Update returned %+v and the error %v, expected a replaced snapshot", repaired, err)
+	}
+}
