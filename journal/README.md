@@ -340,6 +340,10 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [An unmounted location received a chunk on the local disk](unmounted-location-gets-a-chunk.md)
 - [`archive` set no location if no block was old enough](archive-sets-no-location.md)
 - [`backup` succeeded although the only generation manifest was missing](backup-passes-a-missing-manifest.md)
+- [After lost history, `archive` freed nothing](expiry-stops-at-lost-history.md)
+- [After lost history, a shard with empty disks was never rebuilt](rebuild-stops-at-lost-history.md)
+- [`backup --repair --verify` failed on a snapshot that was being written](repair-misses-a-snapshot-in-progress.md)
+- [A payment that was final above lost history had no outcome](final-id-above-lost-history.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md) **(open)**
 - [A replica's rebuild needed space for all expired history](rebuild-keeps-expired-history.md)
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)

@@ -123,7 +123,8 @@ func (s *Store) findRecords(keys []block.Key, visit func(keyIndex int, record Re
 		s.prefetchRecords(fingerprints[:len(batch)])
 		previousIndex, previous := -1, index.Entry{}
 		var firstRefundNumbers map[int]uint64
-		err := s.trees[idTree].FindEntries(fingerprints[:len(batch)], func(keyIndex int, entry index.Entry) bool {
+		var losses lostEntries
+		err := s.trees[idTree].FindEntriesAboveLoss(fingerprints[:len(batch)], losses.addKey, func(keyIndex int, entry index.Entry) bool {
 			if keyIndex == previousIndex && entry == previous {
 				return true // An operation's own key and its target may have one fingerprint.
 			}
@@ -136,6 +137,8 @@ func (s *Store) findRecords(keys []block.Key, visit func(keyIndex int, record Re
 			switch {
 			case !isRead:
 				return false
+			case !losses.allowsRecord(keyIndex, batch[keyIndex], &record):
+				return false
 			case record.isRefundOf(batch[keyIndex]):
 				onLegacyRefund(first + keyIndex)
 				if firstRefundNumbers == nil {
@@ -147,7 +150,7 @@ func (s *Store) findRecords(keys []block.Key, visit func(keyIndex int, record Re
 			}
 			return true
 		})
-		if err = cmp.Or(err, reader.err); err != nil {
+		if err = cmp.Or(err, reader.err, losses.getError()); err != nil {
 			return err
 		}
 	}

@@ -159,13 +159,19 @@ func (c *coldClient) readChunk(object string, extent Extent, query *rangeQuery) 
 
 // visitCold visits the cold entries of the search's keys. cold is s.cold: a goroutine that took it from s would
 // move every search to the heap.
-func (s *keySearch) visitCold(client *coldClient, cold *Cold) error {
-	var keys []uint64
+func (s *keySearch) visitCold(client *coldClient, cold *Cold, reportLoss func(keyIndex int, err error)) error {
+	var queries []rangeQuery
 	var keyIndexes []int
 	for keyIndex, key := range s.keys {
-		if cold.getLastNumber(key) > 0 {
-			keys, keyIndexes = append(keys, key), append(keyIndexes, keyIndex)
+		if cold.getLastNumber(key) == 0 {
+			continue
 		}
+		query := rangeQuery{keys: KeyRange{First: key, Last: key}, last: cold.Number}
+		if lost := findLastLoss(cold.Spans, &query); lost != nil && reportLoss != nil {
+			reportLoss(keyIndex, lost.newLostError())
+			query.first = lost.LastNumber + 1
+		}
+		queries, keyIndexes = append(queries, query), append(keyIndexes, keyIndex)
 	}
 	if len(keyIndexes) == 0 {
 		return nil
@@ -175,8 +181,7 @@ func (s *keySearch) visitCold(client *coldClient, cold *Cold) error {
 		limit = 1
 	}
 	err := parallel.ForEach(len(keyIndexes), limit, func(position int) error {
-		key := keys[position]
-		_, err := client.scanSpans(cold.Spans, rangeQuery{keys: KeyRange{First: key, Last: key}, last: cold.Number}, maxScanWidth, func(entry Entry) bool {
+		_, err := client.scanSpans(cold.Spans, queries[position], maxScanWidth, func(entry Entry) bool {
 			found[position] = append(found[position], entry)
 			return true
 		})

@@ -37,6 +37,16 @@ func (s *Span) checkKeys(keys KeyRange) error {
 	return nil
 }
 
+// findLastLoss returns the last of spans that may have lost an entry of query, or nil.
+func findLastLoss(spans []Span, query *rangeQuery) *Span {
+	for index := len(spans) - 1; index >= 0; index-- {
+		if span := &spans[index]; span.IsLost && query.overlaps(span) && span.checkKeys(query.keys) != nil {
+			return span
+		}
+	}
+	return nil
+}
+
 func (s *Span) newLostError() error {
 	return NewUnavailableError("the shard's history from its block %d to its block %d, up to height %d, is lost", s.FirstNumber, s.LastNumber, s.LastHeight)
 }

@@ -174,6 +174,12 @@ func (t *Tree) MarkCandidates(keys []uint64, number uint64, isCandidate []bool) 
 // FindEntries visits the entries of keys, those of one key in insertion order. Once visit returns false, it
 // skips that key's remaining entries.
 func (t *Tree) FindEntries(keys []uint64, visit func(keyIndex int, entry Entry) bool) error {
+	return t.FindEntriesAboveLoss(keys, nil, visit)
+}
+
+// FindEntriesAboveLoss is FindEntries, unless a lost span may have had an entry of a key. It then passes that span's error to
+// reportLoss, before any visit, and visits only the key's entries of later blocks. A nil reportLoss makes it fail instead.
+func (t *Tree) FindEntriesAboveLoss(keys []uint64, reportLoss func(keyIndex int, err error), visit func(keyIndex int, entry Entry) bool) error {
 	var recent []match
 	var entries []Entry
 	t.mutex.RLock()
@@ -191,7 +197,7 @@ func (t *Tree) FindEntries(keys []uint64, visit func(keyIndex int, entry Entry) 
 	}
 	t.mutex.RUnlock()
 	search := keySearch{keys: keys, cold: cold, visit: visit}
-	if err := search.visitCold(t.client, cold); err != nil {
+	if err := search.visitCold(t.client, cold, reportLoss); err != nil {
 		return err
 	}
 	if err := search.visitTables(tables); err != nil {
