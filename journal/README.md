@@ -487,6 +487,15 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A restore took its own probe for a live cluster](restore-refused-probe-marker.md)
 - [After the restore of an old backup, `cluster add` accepted a removed node's certificate](revocation-bound-lags-after-restore.md)
 - [Two locations of one ledger can issue the same generation](separate-locations-issue-one-generation.md)
+- [A restore took missing evidence for no objection](restore-evidence.md)
+- [A sealed ledger could be restored twice without a false assertion](restore-sealed-ledger-twice.md)
+- [A restore dropped blocks below its snapshot that the disks still had](restore-blocks-below-snapshot.md)
+- [A restore lost intact chunks that no intact manifest lists](restore-unlisted-chunks.md)
+- [A lost chunk at the snapshot's height blocked every restore](restore-lost-snapshot-record.md)
+- [After lost history, a restore could not end below the location's height](restore-above-lost-history.md)
+- [One unreadable file or directory ended a restore](restore-unreadable-source.md)
+- [A read-only copy ordered blocks, and closed periods that it could not know](read-only-copy-diverges.md)
+- [The local restore of a TLS cluster served plain HTTP](restore-drops-tls.md)
 
 ### Status and diagnostics
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func checkSealedLocation(ctx context.Context, seal *pollardv1.SealChainResponse,
 		err = fmt.Errorf("on this host it has height %d of chain %s", head.Height, head.ChainID)
 	}
 	if err == nil {
-		err = head.CheckPresence(ctx)
+		err = cmp.Or(head.CheckPresence(ctx), head.CheckRestorable(ctx))
 	}
 	switch {
 	case errors.Is(err, location.ErrDamaged):

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -18,6 +20,14 @@ func listObjects(t *testing.T, location, pattern string) []string {
 		t.Fatalf("%s has no object %s, with error %v", location, pattern, err)
 	}
 	return paths
+}
+
+// removeChunks removes those that start at height.
+func removeChunks(t *testing.T, location string, height uint64) {
+	t.Helper()
+	for _, path := range listObjects(t, location, fmt.Sprintf("blocks/*/%06d-*", height)) {
+		harness.RequireNoError(t, os.Remove(path))
+	}
 }
 
 func TestSealAndRestoreNoticeAChunkThatIsMissingBelowTheSnapshot(t *testing.T) {
@@ -41,15 +51,44 @@ func TestSealAndRestoreNoticeAChunkThatIsMissingBelowTheSnapshot(t *testing.T) {
 	}
 
 	l.KillAll(t)
-	for _, path := range listObjects(t, location, "blocks/*/000001-*") {
-		harness.RequireNoError(t, os.Remove(path))
-	}
+	removeChunks(t, location, 1)
 	result, _ := l.runRestore(t, "--from", location)
 	result.RequireFailure(t, "is missing", "--from-data-dir", "--without-cluster")
 	l.replaceCluster(t, "--from", location, "--from-data-dir", l.Directory)
 	l.requireEveryOutcome(t)
 	l.RunCommand(t, "backup", "--to", location, "--repair", "--verify").RequireSuccess(t)
 	l.RunCommand(t, "audit").RequireSuccess(t)
+}
+
+func TestRestoreDiscardsAboveAGapAfterLostHistory(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	l := startLoadedLedger(t, harness.Options{Arguments: []string{"--history-location", location}})
+	l.ordered = l.load.Finish(t)
+	l.RunCommand(t, "archive", "--to", location, "--older-than", "0s").RequireSuccess(t)
+	l.payAndUpload(t, location)
+	l.RunCommand(t, "archive", "--to", location, "--older-than", "0s").RequireSuccess(t)
+	ledger := l.NewClient(t)
+	kept := harness.RequireFinal(t, ledger, client.Transfer{From: 4, To: 8, Amount: 1})
+	height := waitForStatus(t, l.Cluster, isSettled).GetHeight()
+	harness.RequireFinal(t, ledger, client.Transfer{From: 4, To: 8, Amount: 1})
+	waitForStatus(t, l.Cluster, isSettled)
+	l.KillAll(t)
+	removeChunks(t, location, 1)
+	harness.RunCommand(t, "backup", "--to", location, "--repair", "--without-cluster").RequireFailure(t, "are lost")
+	removeChunks(t, location, height+1)
+
+	result, _ := l.runRestore(t, "--from", location)
+	result.RequireFailure(t, fmt.Sprintf("--discard-above %d ", height))
+	l.replaceCluster(t, "--from", location, fmt.Sprint("--discard-above=", height))
+	later := harness.RequireFinal(t, l.NewClient(t), client.Transfer{From: 4, To: 8, Amount: 2})
+	l.RunCommand(t, "backup", "--to", location, "--verify").RequireSuccess(t)
+	l.Stop(t)
+	l.replaceCluster(t, "--from", location)
+	receipts, err := l.NewClient(t).GetTransfers(t.Context(), kept.Key(), later.Key())
+	if err != nil || receipts[0].Status != client.StatusFinal || receipts[1].Status != client.StatusFinal {
+		t.Errorf("after another restore the payments are %v with error %v, expected both to be final", receipts, err)
+	}
 }
 
 func TestRestoredClusterContinuesALocationWithDamagedManifests(t *testing.T) {

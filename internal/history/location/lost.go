@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -80,11 +81,28 @@ func (h *Head) CheckRestorable(ctx context.Context) error {
 	}
 	if h.Snapshot != "" {
 		snapshot, err := h.ReadSnapshot(ctx, h.Snapshot)
-		if err != nil || !IsIncomplete(snapshot) && block.Height(snapshot.GetHeight()) >= h.GetLastLostHeight() {
+		if err != nil {
 			return err
+		}
+		if height := block.Height(snapshot.GetHeight()); !IsIncomplete(snapshot) && height >= h.GetLastLostHeight() {
+			if isLost, err := h.IsRecordLost(ctx, height); !isLost {
+				return err
+			}
 		}
 	}
 	return fmt.Errorf("in %s, %w, and no complete snapshot follows them", h.objects, h.LostRanges[len(h.LostRanges)-1])
+}
+
+// IsRecordLost reports whether a lost range has what ReadRecord needs, so that no restore can start from a snapshot at height.
+func (h *Head) IsRecordLost(ctx context.Context, height block.Height) (bool, error) {
+	if !slices.ContainsFunc(h.LostRanges, func(lost LostRange) bool { return lost.First <= height && height <= lost.Last+1 }) {
+		return false, nil
+	}
+	_, _, err := h.ReadRecord(ctx, height)
+	if errors.As(err, new(LostRange)) {
+		return true, nil
+	}
+	return false, err
 }
 
 // ReadSurvivingBlocks is ReadBlocks, but passes the lost ranges.

@@ -55,7 +55,7 @@ func (h *Head) FindUnlistedTail(ctx context.Context, substitutions Substitutions
 	for _, object := range candidates {
 		span, _, last, err := readUnlistedChunk(ctx, h.objects, object)
 		switch {
-		case errors.Is(err, ErrDamaged):
+		case IsUnreadable(err):
 			tail.FinalHeight = max(tail.FinalHeight, object.height)
 		case err != nil:
 			return tail, err

@@ -31,7 +31,10 @@ type snapshotReplacer struct {
 	replacement *wire.HistorySnapshot
 }
 
-var errObsoleteLoss = errors.New("the snapshots lack the index of blocks that are no longer lost")
+var (
+	errObsoleteLoss = errors.New("the snapshots lack the index of blocks that are no longer lost")
+	errLostRecord   = errors.New("the block at the newest snapshot's height, or the one before it, is lost")
+)
 
 // newSnapshotReplacer returns a replacer that keeps no snapshot if hasFoundBlocks is set.
 func newSnapshotReplacer(ctx context.Context, repair *location.Repair, hasFoundBlocks bool, progress ProgressFunc) (_ *snapshotReplacer, err error) {
@@ -150,7 +153,27 @@ func (r *snapshotReplacer) findDamage(ctx context.Context, lineage []*wire.Histo
 		}
 		r.progress("Checked the snapshots of", block.Height(snapshot.GetHeight()), r.repair.Height)
 	}
-	return missingErr, nil
+	if missingErr != nil {
+		return missingErr, nil
+	}
+	for _, snapshot := range lineage {
+		if snapshot.GetName() != r.repair.Snapshot || location.IsIncomplete(snapshot) {
+			continue
+		}
+		if mustMove, err := r.mustMoveUp(ctx, snapshot); mustMove || err != nil {
+			return errLostRecord, err
+		}
+	}
+	return nil, nil
+}
+
+// mustMoveUp reports whether lost blocks keep a restore from starting at snapshot, but not at the head's height.
+func (r *snapshotReplacer) mustMoveUp(ctx context.Context, snapshot *wire.HistorySnapshot) (bool, error) {
+	if isLost, err := r.repair.IsRecordLost(ctx, block.Height(snapshot.GetHeight())); !isLost {
+		return false, err
+	}
+	isLost, err := r.repair.IsRecordLost(ctx, r.repair.Height)
+	return !isLost && err == nil, err
 }
 
 // checkSnapshot is verifySnapshot, but first replaces a damaged state of the orderers, which then usually has its old name.
@@ -179,7 +202,11 @@ func (r *snapshotReplacer) writeChainState(ctx context.Context, height block.Hei
 // newest, or the head's if newest is nil or a restore could not start from it. Either is at or above the cluster's cold height.
 func (r *snapshotReplacer) chooseTarget(ctx context.Context, newest *wire.HistorySnapshot) (*wire.HistorySnapshot, []block.Number, error) {
 	head := r.repair.Head
-	if newest != nil && block.Height(newest.GetHeight()) >= head.GetLastLostHeight() && !location.IsIncomplete(newest) {
+	mustMove, err := r.mustMoveUp(ctx, newest)
+	if err != nil {
+		return nil, nil, err
+	}
+	if newest != nil && !mustMove && block.Height(newest.GetHeight()) >= head.GetLastLostHeight() && !location.IsIncomplete(newest) {
 		target, numbers := proto.CloneOf(newest), []block.Number(nil)
 		for _, exported := range newest.GetShards() {
 			numbers = append(numbers, block.Number(exported.GetNumber()))

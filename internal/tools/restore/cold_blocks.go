@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -31,7 +30,7 @@ func (r *restorer) checkColdBlocks(ctx context.Context, snapshot *wire.HistorySn
 	}
 	first := block.Height(config.GetHistory().GetColdHeight()) + 1
 	intactHeight, err := r.Head.CheckChunks(ctx, first, last, func(height block.Height) { r.Progress("Checked", height, last) })
-	if !errors.Is(err, location.ErrDamaged) {
+	if !location.IsUnreadable(err) {
 		return err == nil, err
 	}
 	r.coldDamage = &coldDamage{intactHeight: intactHeight, snapshotHeight: last}

@@ -32,18 +32,26 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 		return err
 	}
 	r.claim = claim
-	// A cluster that does not continue the location must not depend on it.
-	continuesLocation := claim.state == successionPending && r.Head.Owner != nil && r.Height >= r.Head.Height
+	// A cluster that does not continue the location must not depend on it. One that ends below the location's height leaves the later
+	// blocks listed there, unless lost history rules out a replay from the genesis.
+	mayContinue := claim.state == successionPending && r.Head.Owner != nil &&
+		(r.Height >= r.Head.Height || len(r.Head.LostRanges) > 0 && r.Head.LostRanges[0].First <= r.Height)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return claim.waitForSilence(groupContext) })
-	group.Go(func() error { return r.rebuildData(groupContext, clusterDirectory, continuesLocation) })
+	group.Go(func() error { return r.rebuildData(groupContext, clusterDirectory, mayContinue) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	for _, warning := range claim.warnings {
 		r.Warn(warning)
 	}
-	if continuesLocation {
+	if mayContinue && r.Height < r.Head.Height && r.snapshot != nil {
+		if claim.truncated, err = r.Head.Truncate(ctx, r.snapshot, r.Height, location.ListSubstitutions(r.state.Config)); err != nil {
+			return err
+		}
+		r.Head = claim.truncated
+	}
+	if mayContinue && r.Height >= r.Head.Height {
 		r.continueHistory(location.GetFirstManifestNumber(claim.generation))
 	}
 	r.startGeneration(claim.generation)

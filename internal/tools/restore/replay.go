@@ -54,11 +54,7 @@ func (r *restorer) replayBlocks(ctx context.Context, history *survivors.History,
 	}
 	err = disk.WriteFile(vfs.Default, filepath.Join(r.workDirectory, recordsFileName), func(records io.Writer) error {
 		if r.snapshot != nil {
-			record, err := r.readColdRecord(ctx)
-			if err == nil {
-				_, err = protodelim.MarshalTo(records, record)
-			}
-			if err != nil {
+			if _, err := protodelim.MarshalTo(records, r.coldRecord); err != nil {
 				return err
 			}
 		}

@@ -79,8 +79,10 @@ type restorer struct {
 	heightLimit block.Height
 	// lastUnprovenCaller is the greatest caller in a block without a proof.
 	lastUnprovenCaller block.CallerID
-	// snapshot is nil if the restore starts from the genesis. coldParentHash precedes its height.
+	// snapshot is nil if the restore starts from the genesis. coldRecord is that of its height, the first one that the
+	// orderers keep, and coldParentHash precedes it.
 	snapshot       *wire.HistorySnapshot
+	coldRecord     *wire.ChainRecord
 	coldParentHash block.Hash
 	// tail has Head with the chunks that its manifest does not list. It is the zero value without Head.
 	tail location.UnlistedTail

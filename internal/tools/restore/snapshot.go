@@ -23,7 +23,7 @@ func (r *restorer) installNewestSnapshot(ctx context.Context) error {
 				return nil
 			}
 		}
-		if errors.Is(err, location.ErrDamaged) || errors.Is(err, store.ErrInvalidSnapshot) {
+		if location.IsUnreadable(err) || errors.Is(err, store.ErrInvalidSnapshot) {
 			r.Warn(fmt.Sprintf("Starting from an earlier snapshot, or else from the genesis: %v", err))
 			err = r.clearWorkDirectory()
 		}
@@ -42,6 +42,12 @@ func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySn
 		return err
 	}
 	if isIntact, err := r.checkColdBlocks(ctx, snapshot, chainState.Config); !isIntact {
+		return err
+	}
+	if r.coldRecord, r.coldParentHash, err = r.Head.ReadRecord(ctx, block.Height(snapshot.GetHeight())); err != nil {
+		if last := block.Height(location.GetEndHeight(snapshot)); location.IsUnreadable(err) && r.coldDamage == nil {
+			r.coldDamage = &coldDamage{intactHeight: last, snapshotHeight: last}
+		}
 		return err
 	}
 	err = r.runForShards(ctx, func(shard block.ShardID) error {
@@ -69,10 +75,4 @@ func (r *restorer) continueHistory(verifiedNumber uint64) {
 	history.ColdHeight, history.ColdTimestamp, history.ColdParentHash = r.snapshot.GetHeight(), r.snapshot.GetTimestamp(), r.coldParentHash[:]
 	// Each store starts after its own part of the snapshot, which may end above the cold height.
 	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), location.GetEndHeight(r.snapshot)
-}
-
-// readColdRecord returns the record at the snapshot's height, the first one that the orderers keep, and sets coldParentHash.
-func (r *restorer) readColdRecord(ctx context.Context) (record *wire.ChainRecord, err error) {
-	record, r.coldParentHash, err = r.Head.ReadRecord(ctx, block.Height(r.snapshot.GetHeight()))
-	return record, err
 }

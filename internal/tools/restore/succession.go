@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type succession struct {
 	attempt              string
 	// head is nil without a location. Otherwise it is the one that is restored, or a probe with its blocks.
 	head *location.Head
+	// truncated, if not nil, has the blocks of head that the new generation's first manifest lists.
+	truncated *location.Head
 	// predecessors are the generations that get a successor object, in ascending order.
 	predecessors []block.Generation
 	// isSealed means that the restore relies on the old chain's seal, and not on the operator's assertion.
@@ -145,7 +148,7 @@ func (s *succession) handOver(ctx context.Context, restored location.RestoredClu
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(handOverGracePeriod, cancel) })()
 	restored.Generation, restored.Predecessors, restored.Attempt = s.generation, s.predecessors, s.attempt
 	for attempt := 1; ; attempt++ {
-		_, err := s.head.HandOver(writeContext, restored)
+		_, err := cmp.Or(s.truncated, s.head).HandOver(writeContext, restored)
 		if errors.Is(err, location.ErrConflict) {
 			s.state = successionPending
 			if s.head.ContinuesSharedPrefix() {

@@ -100,7 +100,7 @@ func (h *History) scanBlocks(ctx context.Context, first, last block.Height) iter
 			var damage error
 			if h.Head != nil && next <= h.Head.Height {
 				for raw, err := range h.Head.ReadBlocks(ctx, next, min(last, h.Head.Height)) {
-					if errors.Is(err, location.ErrDamaged) {
+					if location.IsUnreadable(err) {
 						damage, end = err, min(last, h.findDamageEnd(ctx, next))
 						break
 					}

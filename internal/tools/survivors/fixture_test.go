@@ -238,8 +238,10 @@ func (r *remains) runRestore(options restore.Options, names ...string) (result o
 	}
 	defer options.Directories.Close()
 	if r.objects != nil {
+		objects := r.objects.Copy("memory")
+		objects.Hook = r.objects.Hook
 		var err error
-		options.Head, err = location.OpenForRestore(r.Context(), r.objects.Copy("memory"))
+		options.Head, err = location.OpenForRestore(r.Context(), objects)
 		requireNoError(r, err)
 	}
 	directory := r.TempDir()

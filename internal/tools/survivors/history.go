@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -126,6 +127,10 @@ func (h *History) indexDirectories(ctx context.Context) error {
 			group.Go(func() error { return h.indexOrderer(ctx, member, uint32(directoryIndex)) })
 		}
 		for _, found := range member.listStores() {
+			if _, err := os.ReadDir(found.path); errors.Is(disk.WrapReadError(found.path, err), disk.ErrCorrupt) {
+				h.Warn(fmt.Sprintf("Continuing without the unreadable store in %s: %v", found.path, err))
+				continue
+			}
 			salvager := store.NewSalvager(store.Options{FS: vfs.Default, Directory: found.path, ChainID: h.Base.ChainID, Shard: found.shard})
 			storeIndex := uint32(len(h.stores))
 			h.stores = append(h.stores, salvager)

@@ -3,13 +3,17 @@ package survivors_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/tools/restore"
 )
 
@@ -217,6 +221,24 @@ func TestDamageIsCoveredByAnotherSource(t *testing.T) {
 		if !strings.Contains(result.warnings, expected) {
 			t.Errorf("the warnings lack %q:\n%s", expected, result.warnings)
 		}
+	}
+}
+
+func TestUnreadableChunkAndStoreAreCoveredByAnotherSource(t *testing.T) {
+	t.Parallel()
+	r := newRemains(t)
+	r.writeLocation(20)
+	unreadable := r.objects.ListNames("blocks/")[1]
+	r.objects.Hook = func(_ objectstoretest.Operation, name string) error {
+		return map[string]error{unreadable: syscall.EIO}[name]
+	}
+	r.restoreNewest().requireFailure(t, "no source has the block at height 6", syscall.EIO.Error())
+	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
+	requireNoError(t, os.Symlink(filepath.Join(t.TempDir(), "missing"), r.getStorePath("node-2", 0)))
+	result := r.restoreNewest("node-1", "node-2")
+	result.requireChain(t, r.chain.Blocks)
+	if !strings.Contains(result.warnings, "without the unreadable store") {
+		t.Errorf("the warnings are %q, expected one about the store", result.warnings)
 	}
 }
 
