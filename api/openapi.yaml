@@ -1476,6 +1476,12 @@ components:
           pattern: ^[0-9]+$
           title: archived_height
           type: string
+        assets:
+          description: The assets that this node has seen, in the order of ListAssets.
+          items:
+            $ref: '#/components/schemas/pollard.v1.Asset'
+          title: assets
+          type: array
         certificateExpiresAt:
           $ref: '#/components/schemas/google.protobuf.Timestamp'
           description: The first expiry among the certificates and authorities of the processes that answered.

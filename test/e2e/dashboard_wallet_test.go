@@ -30,12 +30,14 @@ func TestDashboardShowsADiversionInASecondAsset(t *testing.T) {
 
 	page.SignIn(cluster.ClientConfig.Endpoints[0], cluster.ClientConfig.Token)
 	findPayment(page, payment)
-	page.WaitForText("#result", `^Paid: this transfer is final.*Code\s+3\s+External ID\s+<b>order-1</b>.*Consumed: 150`)
+	page.WaitForText("#result", `^Diverted: this transfer is final, but PTS 50 of it exceeded a limit of the payee: PTS 50 waits in the overflow account\.`+
+		`.*Code\s+3\s+External ID\s+<b>order-1</b>.*Consumed: PTS 150`)
 	page.SubmitForm("#account-form", fmt.Sprint(wallet))
-	page.WaitForText("#result .figures dd", `^PTS\|100\|0\|100\|100\|7\|open$`)
-	page.WaitForText("#result tbody tr", fmt.Sprintf(`^[^|]*overflow\s+-50\s+%d\s+100\s+excess of %s\|[^|]*\+150\s+%d\s+150\s`, overflow, payment.ID, issuer))
+	page.WaitForText("#result .figures dd", `^PTS\|PTS 100\|PTS 0\|PTS 100\|PTS 100\|7\|open$`)
+	page.WaitForText("#result tbody tr", fmt.Sprintf(`^[^|]*overflow\s+PTS -50\s+%d\s+PTS 100\s+excess of %s\|[^|]*PTS \+150\s+%d\s+PTS 150\s`, overflow, payment.ID, issuer))
 	page.SubmitForm("#account-form", fmt.Sprint(overflow))
-	page.WaitForText("#result tbody tr", fmt.Sprintf(`^50\s+%d\s+never\s+%s\|[^|]*overflow\s+\+50\s`, wallet, payment.ID))
+	page.WaitForText("#result tbody tr", fmt.Sprintf(`^PTS 50\s+%d\s+never\s+%s\|[^|]*overflow\s+PTS \+50\s`, wallet, payment.ID))
+	page.WaitForText("#result .figures dd", `^PTS\|PTS 50\|the shard's overflow account$`)
 
 	runCommand("account", "set-limits", fmt.Sprint(wallet), "--max-balance=none")
 	for _, transfer := range []client.Transfer{
@@ -49,10 +51,11 @@ func TestDashboardShowsADiversionInASecondAsset(t *testing.T) {
 		}
 		final := harness.RequireFinal(t, ledger, transfer)
 		findPayment(page, final)
-		page.WaitForText("#result", fmt.Sprintf(`^Paid: .*%s.*Amount\s+20\s.*%s\s+%s.*Consumed: 20 to %d`, final.ID, label, payment.ID, transfer.To))
+		page.WaitForText("#result", fmt.Sprintf(`^Paid: .*%s.*Amount\s+PTS 20\s.*%s\s+%s.*Consumed: PTS 20 to %d`, final.ID, label, payment.ID, transfer.To))
 		page.EvaluateScript(`document.querySelector("#result a[href^='#payment']").click()`)
-		page.WaitForText("#result", `^Paid: this transfer is final.*Amount\s+150\s`)
+		page.WaitForText("#result", `^Diverted: this transfer is final.*Amount\s+PTS 150\s`)
 	}
+	page.WaitForText("#result .banner", `: PTS 10 waits in the overflow account, PTS 20 was released to the payee, PTS 20 was returned to the payer\.$`)
 
 	// Without a counterparty, a release does not name the payer of its payment.
 	release := client.Transfer{Kind: client.KindReleaseOverflow, From: overflow, To: wallet, Amount: 10, PaymentID: payment.ID}

@@ -393,6 +393,8 @@ type GetStatusResponse struct {
 	ReadOnly bool `protobuf:"varint,44,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The chain has ended: it orders no more blocks, for good.
 	Sealed bool `protobuf:"varint,45,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The assets that this node has seen, in the order of ListAssets.
+	Assets []*Asset `protobuf:"bytes,49,rep,name=assets,proto3" json:"assets,omitempty"`
 	// The last 60 whole seconds, oldest first. Seconds that the reachable replicas do not know, as after a restart of all, are left out.
 	Activity      []*Activity `protobuf:"bytes,50,rep,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -609,6 +611,13 @@ func (x *GetStatusResponse) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetAssets() []*Asset {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetActivity() []*Activity {
@@ -1822,7 +1831,7 @@ var File_pollard_v1_cluster_proto protoreflect.FileDescriptor
 const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/cluster.proto\x12\n" +
-	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x13\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pollard/v1/asset.proto\"\x13\n" +
 	"\x11GetRoutingRequest\"\xe8\x04\n" +
 	"\x12GetRoutingResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
@@ -1853,7 +1862,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x17_original_account_count\"\\\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rallow_partial\x18\x01 \x01(\bR\fallowPartial\x12#\n" +
-	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\xeb\b\n" +
+	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\x96\t\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
 	"\x0fordering_leader\x18\x02 \x01(\tR\x0eorderingLeader\x12/\n" +
@@ -1887,7 +1896,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"generation\x18+ \x01(\rR\n" +
 	"generation\x12\x1b\n" +
 	"\tread_only\x18, \x01(\bR\breadOnly\x12\x16\n" +
-	"\x06sealed\x18- \x01(\bR\x06sealed\x120\n" +
+	"\x06sealed\x18- \x01(\bR\x06sealed\x12)\n" +
+	"\x06assets\x181 \x03(\v2\x11.pollard.v1.AssetR\x06assets\x120\n" +
 	"\bactivity\x182 \x03(\v2\x14.pollard.v1.ActivityR\bactivity\"\xe6\x01\n" +
 	"\bActivity\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12#\n" +
@@ -2048,7 +2058,8 @@ var file_pollard_v1_cluster_proto_goTypes = []any{
 	(*LostRange)(nil),             // 15: pollard.v1.LostRange
 	nil,                           // 16: pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
 	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*Asset)(nil),                 // 18: pollard.v1.Asset
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
 }
 var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetRoutingResponse.shards:type_name -> pollard.v1.ShardRoute
@@ -2061,21 +2072,22 @@ var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	17, // 7: pollard.v1.GetStatusResponse.ledger_time:type_name -> google.protobuf.Timestamp
 	17, // 8: pollard.v1.GetStatusResponse.certificate_expires_at:type_name -> google.protobuf.Timestamp
 	14, // 9: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
-	5,  // 10: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
-	17, // 11: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
-	7,  // 12: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
-	18, // 13: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
-	13, // 14: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
-	17, // 15: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
-	17, // 16: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
-	18, // 17: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
-	18, // 18: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
-	15, // 19: pollard.v1.HistoryStatus.lost_ranges:type_name -> pollard.v1.LostRange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 10: pollard.v1.GetStatusResponse.assets:type_name -> pollard.v1.Asset
+	5,  // 11: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
+	17, // 12: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
+	7,  // 13: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
+	19, // 14: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
+	13, // 15: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
+	17, // 16: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
+	17, // 17: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
+	19, // 18: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
+	19, // 19: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
+	15, // 20: pollard.v1.HistoryStatus.lost_ranges:type_name -> pollard.v1.LostRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_cluster_proto_init() }
@@ -2083,6 +2095,7 @@ func file_pollard_v1_cluster_proto_init() {
 	if File_pollard_v1_cluster_proto != nil {
 		return
 	}
+	file_pollard_v1_asset_proto_init()
 	file_pollard_v1_cluster_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

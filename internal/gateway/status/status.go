@@ -13,6 +13,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
@@ -85,6 +86,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 	status.addDuplicates()
 	if !status.isPartial() {
 		status.Height, status.ChainHash, status.OrderedAt = uint64(view.Height), view.ChainHash.String(), timestamppb.New(view.Timestamp.Time())
+		status.Assets = convert.BuildAssets(chain.ListAssets(view.Config))
 		now := s.ledger.Chain.LedgerTime()
 		status.LedgerTime = timestamppb.New(now.Time())
 		status.addClockProblems(orderers, ledgertime.ComputeOffset(time.Now(), now))

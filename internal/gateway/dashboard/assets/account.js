@@ -1,8 +1,9 @@
 // Shows an account's balance, open holds and newest statement entries.
 
-/** @import {Account, Entry, Hold} from "./api.js" */
+/** @import {Account, Entry, Hold, Profile} from "./api.js" */
 /** @import {Content} from "./elements.js" */
 import { CallError, callMethod } from "./api.js";
+import { findSystemRole, formatAmount } from "./assets.js";
 import {
   createAccountLink, createBanner, createElement, createFieldList, createPaymentLink, createTable, formatInteger, formatKind, formatTime,
 } from "./elements.js";
@@ -50,20 +51,21 @@ export async function* viewAccount(text) {
   const { height, accounts: [account] } = response;
   const { id } = account;
   const readTime = formatTime(Date.now());
+  const profile = await findProfile(account).catch(() => null);
   const createSummary = () => [
     createElement("h3", [`Account ${id} at height ${formatInteger(height)}, read ${readTime}`]),
-    createFigures(account),
+    createFigures(account, profile),
   ];
   const pendingNotice = createBanner("idle", `Checking whether “${text}” is the unique reference of another account…`);
   yield [pendingNotice, ...createSummary()];
   const lists = await Promise.all([
-    createList("Open holds", async (pageToken) => {
+    createList(findSystemRole(id) ? "Waiting for a release or a return" : "Open holds", async (pageToken) => {
       const page = await callMethod("ListHolds", { account: id, limit: maxRowCount, pageToken });
       return [page.holds.map((hold) => createHoldRow(id, hold)), page.nextPageToken];
     }),
     createList("Recent payments", async (pageToken) => {
       const page = await callMethod("ListEntries", { account: id, height, descending: true, limit: maxRowCount, pageToken });
-      return [page.entries.map(createEntryRow), page.nextPageToken];
+      return [page.entries.map((entry) => createEntryRow(id, entry)), page.nextPageToken];
     }),
   ]);
   yield [pendingNotice, ...createSummary(), ...lists.flat()];
@@ -88,28 +90,48 @@ function createReferenceWarnings(text, shownId, referencedId) {
   return [warning];
 }
 
-/** @param {{balance: string, overdrawn: string}} state */
-function formatBalance({ balance, overdrawn }) {
-  return formatInteger(BigInt(balance) - BigInt(overdrawn));
+/**
+ * @param {{balance: string, overdrawn: string}} state
+ * @param {string} account
+ */
+function formatBalance({ balance, overdrawn }, account) {
+  return formatAmount(BigInt(balance) - BigInt(overdrawn), account);
 }
 
 /** @param {Account} account */
-function createFigures(account) {
+async function findProfile({ treasury, asset = "", code = 0 }) {
+  const { profiles } = treasury ? { profiles: [] } : await callMethod("GetLimitProfiles", {});
+  return profiles.find((profile) => (profile.asset ?? "") === asset && (profile.code ?? 0) === code);
+}
+
+/**
+ * @param {Account} account
+ * @param {Profile | undefined | null} profile It is null if the profiles cannot be read.
+ */
+function createFigures(account, profile) {
+  const { id } = account;
+  const role = findSystemRole(id);
   const flags = /** @type {const} */ (["frozen", "closed", "treasury"]).filter((flag) => account[flag]);
+  const formatLimit = (/** @type {Exclude<keyof Profile, "asset" | "code">} */ name) => {
+    const [own, shared] = [account[name], profile?.[name]];
+    return [own && formatAmount(own, id), shared && `${formatAmount(shared, id)} by its profile`].filter(Boolean).join("; ");
+  };
   const figures = {
     Asset: account.asset,
-    Balance: formatBalance(account),
-    Held: formatInteger(account.held),
-    Available: formatInteger(account.available),
-    "Overdraft limit": account.overdraftLimit !== "0" && formatInteger(account.overdraftLimit),
-    "Daily limit": account.dailyDebitLimit && formatInteger(account.dailyDebitLimit),
-    "Monthly limit": account.monthlyDebitLimit && formatInteger(account.monthlyDebitLimit),
-    "Daily credit limit": account.dailyCreditLimit && formatInteger(account.dailyCreditLimit),
-    "Monthly credit limit": account.monthlyCreditLimit && formatInteger(account.monthlyCreditLimit),
-    "Maximum balance": account.maxBalance && formatInteger(account.maxBalance),
+    Balance: formatBalance(account, id),
+    "Of which incoming": account.incoming !== "0" && formatAmount(account.incoming, id),
+    Held: !role && formatAmount(account.held, id),
+    Available: !role && formatAmount(account.available, id),
+    "Overdraft limit": account.overdraftLimit !== "0" && formatAmount(account.overdraftLimit, id),
+    "Daily limit": formatLimit("dailyDebitLimit"),
+    "Monthly limit": formatLimit("monthlyDebitLimit"),
+    "Daily credit limit": formatLimit("dailyCreditLimit"),
+    "Monthly credit limit": formatLimit("monthlyCreditLimit"),
+    "Maximum balance": formatLimit("maxBalance"),
+    "Limits of its profile": profile === null && "cannot be read now",
     Code: Boolean(account.code) && String(account.code),
     "Freeze causes": account.freezeCauses?.join(", "),
-    State: flags.join(", ") || "open",
+    State: role ? `the shard's ${role} account` : flags.join(", ") || "open",
   };
   return createFieldList(figures, "figures");
 }
@@ -146,7 +168,7 @@ async function createList(heading, readPage) {
  */
 function createHoldRow(from, hold) {
   return {
-    Amount: formatInteger(hold.amount),
+    Amount: formatAmount(hold.amount, from),
     Payee: createAccountLink(hold.to),
     Expiry: hold.expiresAt ? formatTime(hold.expiresAt) : "never",
     Reference: hold.reference,
@@ -154,14 +176,17 @@ function createHoldRow(from, hold) {
   };
 }
 
-/** @param {Entry} entry */
-function createEntryRow(entry) {
+/**
+ * @param {string} account
+ * @param {Entry} entry
+ */
+function createEntryRow(account, entry) {
   return {
     Time: formatTime(entry.time),
     Kind: formatKind(entry.kind),
-    Amount: (entry.amount.startsWith("-") ? "" : "+") + formatInteger(entry.amount),
+    Amount: formatAmount(entry.amount, account, "+"),
     "Other account": createAccountLink(entry.counterparty),
-    Balance: formatBalance(entry),
+    Balance: formatBalance(entry, account),
     Reference: entry.reference,
     ID: entry.id ? createPaymentLink(entry.id, entry.from) : `${entry.kind === "KIND_RETURN_ESCROW" ? "return" : "excess"} of ${entry.paymentId}`,
   };

@@ -9,7 +9,7 @@
  * @typedef {{time: string, paymentCount: number, rejectionCount: number, meanLatencyMicros: string, maxLatencyMicros: string}} Activity
  * @typedef {{
  *   height: string, chainId: string, node: string, supply: string, inTransit: string, accountCount: string, orderingLeader: string,
- *   proofTimeMicros: string, readOnly: boolean, problems: string[], shards: Shard[], activity: Activity[],
+ *   proofTimeMicros: string, readOnly: boolean, sealed: boolean, assets?: Asset[], problems: string[], shards: Shard[], activity: Activity[],
  *   orderers: (Process & {role: string, term: string, waitingFor: string})[],
  *   nodes: (Process & {endpoint: string, draining: boolean, replicaCount: number, leaderCount: number})[],
  *   provers: (Process & {revoked: boolean, stopped: boolean, workerCount: number})[],
@@ -17,7 +17,7 @@
  * @typedef {{height: string, orderedAt: string, proofDurationMicros?: string, proofBlockCount?: number}} Block
  * @typedef {{
  *   kind: string, from: string, to: string, amount: string, reference: string, expiresAt?: string, holdId: string, paymentId: string,
- *   credits: {to: string, amount: string}[], code?: number, externalId?: string, counterparty?: string,
+ *   credits: {to: string, amount: string}[], code?: number, externalId?: string, counterparty?: string, upTo?: boolean,
  * }} Transfer
  * @typedef {{
  *   id: string, from: string, status: string, reason: string, message: string, shard: number, epoch: string, number: string,
@@ -28,8 +28,10 @@
  *   id: string, balance: string, held: string, available: string, overdrawn: string, overdraftLimit: string, dailyDebitLimit?: string,
  *   monthlyDebitLimit?: string, dailyCreditLimit?: string, monthlyCreditLimit?: string, maxBalance?: string,
  *   code?: number, freezeCauses?: number[], frozen: boolean, closed: boolean, treasury: boolean,
- *   asset?: string,
+ *   asset?: string, incoming: string,
  * }} Account
+ * @typedef {{code: string, scale: number}} Asset
+ * @typedef {Pick<Account, "asset" | "code" | "dailyDebitLimit" | "monthlyDebitLimit" | "dailyCreditLimit" | "monthlyCreditLimit" | "maxBalance">} Profile
  * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string, payer?: string}} Hold
  * @typedef {{
  *   time: string, id: string, from: string, kind: string, counterparty: string, amount: string, balance: string, overdrawn: string, reference: string,
@@ -39,6 +41,7 @@
  *   GetStatus: Status, GetTransfers: {receipts: Receipt[]}, TraceTransfer: Trace, FindAccounts: {ids: string[]},
  *   GetAccounts: {height: string, accounts: Account[]}, ListHolds: {holds: Hold[], nextPageToken: string},
  *   ListEntries: {entries: Entry[], nextPageToken: string},
+ *   GetLimitProfiles: {profiles: Profile[]},
  * }} Responses
  */
 
@@ -91,4 +94,19 @@ export async function callMethod(method, request, token = sessionStorage.getItem
     }
     await sleep(rateLimitDelayMillis);
   }
+}
+
+/**
+ * Returns the entries of all pages.
+ * @param {object} request
+ */
+export async function listEntries(request) {
+  const entries = [];
+  let pageToken = "";
+  do {
+    const page = await callMethod("ListEntries", { ...request, pageToken });
+    entries.push(...page.entries);
+    pageToken = page.nextPageToken;
+  } while (pageToken);
+  return entries;
 }

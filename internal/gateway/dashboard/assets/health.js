@@ -65,11 +65,16 @@ function setHealthLine(severity, text, isStale) {
 
 /** @param {Status} status */
 export function renderHealth(status) {
-  const causes = groupProblems(status.problems);
   const stuckCount = status.shards.filter((shard) => shard.problem).length;
+  // Beside an ordering leader, a missing orderer is not why a shard is stuck.
+  const isUnrelated = (/** @type {string} */ problem) =>
+    stuckCount > 0 && status.orderingLeader !== "" && status.orderers.some(({ name }) => problem === `${name} is unreachable`);
+  const causes = [false, true].flatMap((expected) => groupProblems(status.problems.filter((problem) => isUnrelated(problem) === expected)));
   const summary = `${causes[0]}${causes.length > 1 ? `, and ${causes.length - 1} more below` : ""}.`;
   const delayedCount = status.shards.filter((shard) => isShardDelayed(shard, status)).length;
-  if (causes.length === 0 && delayedCount > 0) {
+  if (status.sealed) {
+    setHealthLine("error", `Sealed: no payment can become final in this cluster any more${causes.length ? `: ${summary}` : "."}`, false);
+  } else if (causes.length === 0 && delayedCount > 0) {
     setHealthLine("warning", `Slow: blocks are queuing on ${delayedCount} of ${status.shards.length} shards, though every process is in service.`, false);
   } else if (causes.length === 0) {
     setHealthLine("ok", status.readOnly ? "Healthy, but read-only: this copy accepts no payments." : "Healthy: every shard and process is in service.", false);

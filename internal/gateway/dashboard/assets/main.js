@@ -2,6 +2,7 @@
 
 /** @import {CallError, Status} from "./api.js" */
 import { callMethod, sleep } from "./api.js";
+import { recordAssets } from "./assets.js";
 import { getElement, setChildren } from "./elements.js";
 import { renderHealth, renderSilence } from "./health.js";
 import { cancelLookup, startLookup } from "./lookup.js";
@@ -70,6 +71,7 @@ async function pollCluster(firstStatus) {
   let lastAnswer;
   let silenceTimer = 0;
   const showStatus = (/** @type {Status} */ status) => {
+    recordAssets(status);
     lastAnswer = { status, time: Date.now() };
     renderHealth(status);
     renderStatus(status);
@@ -78,10 +80,12 @@ async function pollCluster(firstStatus) {
   };
   if (firstStatus) {
     showStatus(firstStatus);
+    startLookup();
   } else {
     renderSilence(undefined, "connecting");
   }
-  startLookup();
+  // A lookup needs the status's assets.
+  let isLookupPending = !firstStatus;
   for (let interval = sleep(firstStatus ? pollIntervalMillis : 0); await interval, !signal.aborted; ) {
     interval = sleep(pollIntervalMillis);
     const result = await callMethod("GetStatus", statusRequest).catch((/** @type {CallError} */ error) => error);
@@ -95,6 +99,10 @@ async function pollCluster(firstStatus) {
     } else {
       clearTimeout(silenceTimer);
       renderSilence(lastAnswer, result.message);
+    }
+    if (isLookupPending && !signal.aborted) {
+      isLookupPending = false;
+      startLookup();
     }
   }
 }

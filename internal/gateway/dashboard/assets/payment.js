@@ -1,9 +1,12 @@
 // Says what became of one operation, and shows its progress from accepted to proven, ordered and consumed.
 
 /** @import {Block, Receipt, Trace, Transfer} from "./api.js" */
+/** @import {Diversion} from "./diversions.js" */
 /** @import {Content, Severity} from "./elements.js" */
 import { readAccount } from "./account.js";
-import { callMethod, sleep } from "./api.js";
+import { callMethod, listEntries, sleep } from "./api.js";
+import { formatAmount } from "./assets.js";
+import { describeDiversion, getWaitingAmount, readDiversion } from "./diversions.js";
 import {
   createAccountLink, createBanner, createElement, createFieldList, createPaymentLink, createTile, formatInteger, formatKind, formatTime,
 } from "./elements.js";
@@ -18,7 +21,7 @@ const resendAdvice = "The sender can resend it with the same ID, or cancel it. P
 /** @type {Record<string, string>} */
 const holdEndings = { "": "open", KIND_CAPTURE: "ended by a capture", KIND_VOID: "voided", KIND_EXPIRE_HOLD: "expired" };
 /** An open hold's present amount is shown only if it is among this many of its payer's. */
-const maxListedHolds = 1000;
+const maxListedHolds = 8192;
 
 /**
  * What the page has read about one operation.
@@ -28,6 +31,8 @@ const maxListedHolds = 1000;
  * @property {boolean} [hasTraceFailed] The last attempt to read the trace failed.
  * @property {{id: string, amount: string}[]} [captured] The payer's statement entries for this hold, if they could be read.
  * @property {string} [reserved] What this open hold reserves now, if that is known.
+ * @property {Diversion} [diversion] It is read once every payee's shard has consumed the payment.
+ * @property {boolean} [hasDiversionFailed] The last attempt to read that failed.
  */
 
 /**
@@ -65,6 +70,11 @@ export async function* followPayment(idText, fromText) {
       findings.trace = trace?.block ? trace : findings.trace;
       yield createView(findings);
     }
+    if (findings.trace && isConsumed(findings.trace) && !isDiversionSettled(findings)) {
+      findings.diversion = await readDiversion(receipt, findings.trace).catch(() => undefined);
+      findings.hasDiversionFailed = !findings.diversion;
+      yield createView(findings);
+    }
     if (isComplete(findings)) {
       return;
     }
@@ -90,13 +100,8 @@ async function updateRefunds(receipt, readReceipt) {
  * @param {Receipt} hold
  */
 async function listCaptureEntries({ id, from, height, holdEnding }) {
-  const debits = [];
-  let pageToken = "";
-  do {
-    const page = await callMethod("ListEntries", { account: from, id, fromHeight: height, pageToken });
-    debits.push(...page.entries.filter((entry) => entry.from === from && entry.holdId === id && entry.amount.startsWith("-")));
-    pageToken = page.nextPageToken;
-  } while (pageToken);
+  const entries = await listEntries({ account: from, id, fromHeight: height });
+  const debits = entries.filter((entry) => entry.from === from && entry.holdId === id && entry.amount.startsWith("-"));
   return debits.length || holdEnding !== "KIND_CAPTURE" ? debits : undefined;
 }
 
@@ -120,14 +125,20 @@ function sumAmounts(elements) {
  * Reports whether everything has been read, and no later operation can change it.
  * @param {Findings} findings
  */
-function isComplete({ receipt, trace, captured }) {
-  if (!trace || !isConsumed(trace) || !receipt.transfer) {
+function isComplete(findings) {
+  const { receipt, trace, captured } = findings;
+  if (!trace || !isConsumed(trace) || !receipt.transfer || !isDiversionSettled(findings)) {
     return false;
   }
   if (isPlacedHold(receipt)) {
     return Boolean(receipt.holdEnding && captured);
   }
   return !isRefundable(receipt) || BigInt(receipt.refundedAmount ?? 0) >= sumAmounts(trace.payments);
+}
+
+/** @param {Findings} findings */
+function isDiversionSettled({ diversion }) {
+  return diversion !== undefined && getWaitingAmount(diversion) <= 0n;
 }
 
 /** @param {Receipt} receipt */
@@ -190,13 +201,18 @@ function describeOutcome(findings) {
  * @param {Findings} findings
  * @returns {[Severity, string]}
  */
-function describeFinalOperation({ kind, amount, to }, { receipt, captured, reserved }) {
+function describeFinalOperation({ kind, amount, to }, { receipt, captured, reserved, diversion }) {
   if (kind === "KIND_HOLD") {
-    const state = holdEndings[receipt.holdEnding ?? ""] + (reserved ? `, with ${formatInteger(reserved)} reserved now` : "");
-    return ["idle", `Hold of ${formatInteger(amount)} for account ${to}: ${state}. ${describeCaptures(captured)}`];
+    const openState = reserved ? `, with ${formatAmount(reserved, receipt.from)} reserved now` : `, and what it reserves now ${unreadableText}`;
+    const state = holdEndings[receipt.holdEnding ?? ""] + (receipt.holdEnding ? "" : openState);
+    const raise = captured && -sumAmounts(captured) > BigInt(amount) ? " The hold had been raised." : "";
+    return ["idle", `Hold of ${formatAmount(amount, receipt.from)} for account ${to}: ${state}. ${describeCaptures(captured, receipt.from)}${raise}`];
   }
   if (receipt.amount === "0") {
     return ["idle", "This transfer of what is available is final. Nothing was available, so no money moved."];
+  }
+  if (diversion?.amount) {
+    return [diversion.released === diversion.amount ? "ok" : "warning", `Diverted: this ${formatKind(kind)} is final, but ${describeDiversion(diversion, receipt.from)}`];
   }
   if (paymentKinds.includes(kind)) {
     return ["ok", `Paid: this ${formatKind(kind)} is final.`];
@@ -204,12 +220,15 @@ function describeFinalOperation({ kind, amount, to }, { receipt, captured, reser
   return ["idle", `This ${formatKind(kind)} operation is final. No money moved.`];
 }
 
-/** @param {Findings["captured"]} entries */
-function describeCaptures(entries) {
+/**
+ * @param {Findings["captured"]} entries
+ * @param {string} payer
+ */
+function describeCaptures(entries, payer) {
   if (!entries) {
     return `What was captured ${unreadableText}.`;
   }
-  return entries.length ? `${formatInteger(-sumAmounts(entries))} captured.` : "No money moved.";
+  return entries.length ? `${formatAmount(-sumAmounts(entries), payer)} captured.` : "No money moved.";
 }
 
 /**
@@ -221,9 +240,12 @@ function createCaptureField(entries, from) {
   return { [ids.length > 1 ? "Captures" : "Capture"]: createElement("span", ids.flatMap((id, index) => [index ? ", " : "", createPaymentLink(id, from)])) };
 }
 
-/** @param {{to: string, amount: string}[]} credits */
-function createPayeeList(credits) {
-  return createElement("span", credits.flatMap(({ to, amount }, index) => [`${index ? ", " : ""}${formatInteger(amount)} to `, createAccountLink(to)]));
+/**
+ * @param {{to: string, amount: string}[]} credits
+ * @param {string} payer
+ */
+function createPayeeList(credits, payer) {
+  return createElement("span", credits.flatMap(({ to, amount }, index) => [`${index ? ", " : ""}${formatAmount(amount, payer)} to `, createAccountLink(to)]));
 }
 
 /** @param {Transfer} transfer A refund, a release or a return. A release names the payer of its payment only in counterparty. */
@@ -233,19 +255,20 @@ function createSourceField({ kind, paymentId, to, counterparty }) {
 }
 
 /** @param {Findings} findings The trace has the amount and payee that a capture takes from its hold. */
-function createDetails({ receipt, trace, captured }) {
+function createDetails({ receipt, trace, captured, hasDiversionFailed }) {
   const { id, from, transfer, refundedAmount, caller } = receipt;
   const needsTrace = receipt.status === "STATUS_FINAL" && transfer?.kind === "KIND_CAPTURE" && !transfer.credits.length;
   const missingText = (needsTrace || (isOrdered(receipt) && !transfer)) && unreadableText;
   const credits = trace?.payments.length ? trace.payments : (transfer?.credits ?? []);
-  const amount = receipt.amount ?? (BigInt(transfer?.amount ?? 0) || sumAmounts(credits));
+  const amount = receipt.amount ?? (transfer?.upTo ? undefined : BigInt(transfer?.amount ?? 0) || sumAmounts(credits));
   const payee = credits.length === 1 ? credits[0].to : (transfer?.to ?? "0");
-  const payees = credits.length > 1 ? { Payees: createPayeeList(credits) } : { Payee: payee !== "0" ? createAccountLink(payee) : missingText };
+  const payees = credits.length > 1 ? { Payees: createPayeeList(credits, from) } : { Payee: payee !== "0" ? createAccountLink(payee) : missingText };
   return createFieldList({
     ID: id,
     Kind: transfer ? formatKind(transfer.kind) : missingText,
-    Amount: amount ? formatInteger(amount) : missingText,
-    "At most": receipt.amount && transfer && formatInteger(transfer.amount),
+    [transfer?.kind === "KIND_HOLD" ? "Amount when placed" : "Amount"]: amount ? formatAmount(amount, from) : missingText,
+    "At most": transfer?.upTo && formatAmount(transfer.amount, from),
+    Diverted: hasDiversionFailed && unreadableText,
     Payer: createAccountLink(from),
     ...payees,
     Reference: transfer?.reference,
@@ -255,7 +278,7 @@ function createDetails({ receipt, trace, captured }) {
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
     ...(captured?.length ? createCaptureField(captured, from) : {}),
     ...(transfer?.paymentId && createSourceField(transfer)),
-    Refunded: isRefundable(receipt) && refundedAmount === undefined ? unreadableText : refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
+    Refunded: isRefundable(receipt) && refundedAmount === undefined ? unreadableText : refundedAmount && refundedAmount !== "0" && formatAmount(refundedAmount, from),
     "Sent by token": caller,
   });
 }
@@ -285,7 +308,7 @@ function createStageTiles({ receipt, trace, hasTraceFailed }, outcomeSeverity) {
     createTile(severity, "Proven", proofBlockCount ? `in ${proofMillis} ms; blocks in the proof: ${proofBlockCount}` : "before a restore, which has not kept the proof"),
     createTile(severity, "Ordered", describeOrdering(trace.block)),
     ...trace.payments.map(({ to, amount, shard, consumedIn }) => {
-      const payment = `${formatInteger(amount)} to ${to}, shard ${shard}`;
+      const payment = `${formatAmount(amount, to)} to ${to}, shard ${shard}`;
       return consumedIn
         ? createTile("ok", `Consumed: ${payment}`, describeOrdering(consumedIn))
         : createTile("idle", `Incoming: ${payment}`, `final; ${hasTraceFailed ? `the payee's block ${unreadableText}` : "waiting for the payee's block"}`);

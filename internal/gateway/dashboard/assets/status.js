@@ -2,17 +2,20 @@
 
 /** @import {Process, Status} from "./api.js" */
 import { renderActivity } from "./activity.js";
+import { formatGenesisAmount } from "./assets.js";
 import { createTile, formatInteger, setChildren } from "./elements.js";
 import { isShardDelayed } from "./health.js";
 
 /** @param {Status} status */
 export function renderStatus(status) {
   setChildren("chain", [`chain ${status.chainId.slice(0, 16)}, as seen by ${status.node}`]);
-  const figures = { height: status.height, accounts: status.accountCount, supply: status.supply, transit: status.inTransit };
   // A node that has not reached the orderers reports no shards, and zeros.
   const hasChain = status.shards.length > 0;
-  for (const [id, value] of Object.entries(figures)) {
-    setChildren(id, [formatCount(value, hasChain)]);
+  for (const [id, count] of Object.entries({ height: status.height, accounts: status.accountCount })) {
+    setChildren(id, [formatCount(count, hasChain)]);
+  }
+  for (const [id, amount] of Object.entries({ supply: status.supply, transit: status.inTransit })) {
+    setChildren(id, [hasChain ? formatGenesisAmount(amount) : "–"]);
   }
   renderActivity(status.activity);
 
