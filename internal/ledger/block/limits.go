@@ -128,6 +128,15 @@ func (d *Details) SetLimitChanges(changes Limits) {
 	}
 }
 
+// ChangesIncomingLimits reports whether the operation sets or removes one, or sets the code that selects a profile.
+func (o *Operation) ChangesIncomingLimits() bool {
+	if o.Kind != KindSetLimits {
+		return o.Kind == KindSetCode
+	}
+	changes := o.GetDetails().GetLimitChanges()
+	return changes.HasIncomingLimit()
+}
+
 // ChangesOnlyIncomingLimits reports whether the operation is such a KindSetLimits. A closed account allows that, or what was diverted
 // from it could never be released.
 func (o *Operation) ChangesOnlyIncomingLimits() bool {

@@ -11,6 +11,28 @@ func (b *Builder) DependsOnNewCredits(group []block.Operation) bool {
 	return b.dependsOnNewMoney(group) || b.dependsOnReturns(group)
 }
 
+// AffectsNewCredits reports whether group could change how much an account keeps of a credit that is on its way to the shard.
+// A credit that was final before the request must then be consumed first.
+func (b *Builder) AffectsNewCredits(group []block.Operation) bool {
+	mayDivert := b.state.mayDivert()
+	for index := range group {
+		operation := &group[index]
+		if operation.ChangesIncomingLimits() || mayDivert && (b.countLimitedPayees(operation) > 0 || b.lowersCappedBalance(operation)) {
+			return true
+		}
+	}
+	return false
+}
+
+// lowersCappedBalance reports whether operation may debit a payer with a maximum balance.
+func (b *Builder) lowersCappedBalance(operation *block.Operation) bool {
+	if !operation.Kind.HasPayer() || b.getDebitAmount(operation) == 0 {
+		return false
+	}
+	payer := b.getPayer(operation)
+	return b.getLimits(operation.From, &payer)[block.MaxBalanceLimit] != 0
+}
+
 // dependsOnReturns reports whether a payer of group may exceed a debit limit that the return of an escrow could release.
 func (b *Builder) dependsOnReturns(group []block.Operation) bool {
 	for index := 0; index < len(group) && b.state.lastCounterSerial != 0; index++ {

@@ -123,16 +123,22 @@ func (b *Builder) HasRoomForSegment(segment block.InboxSegment, maxWeight int) b
 func (b *Builder) countConsequences(group []block.Operation) (count int) {
 	for index := range group {
 		operation := &group[index]
-		if operation.Kind == block.KindCapture {
-			count += b.countDiversions(b.findHold(operation.Details.Target).to) * max(1-len(operation.Details.Legs), 0)
-		}
+		count += b.countLimitedPayees(operation)
 		if operation.GetStage() == block.StagePayout {
 			count++
 		}
-		count += b.countDiversions(operation.To)
-		for _, leg := range operation.GetDetails().Legs {
-			count += b.countDiversions(leg.To)
-		}
+	}
+	return count
+}
+
+// countLimitedPayees returns the number of the operation's payments that this shard may divert.
+func (b *Builder) countLimitedPayees(operation *block.Operation) int {
+	count, legs := b.countDiversions(operation.To), operation.GetDetails().Legs
+	if operation.Kind == block.KindCapture && len(legs) == 0 {
+		count += b.countDiversions(b.findHold(operation.Details.Target).to)
+	}
+	for _, leg := range legs {
+		count += b.countDiversions(leg.To)
 	}
 	return count
 }

@@ -15,8 +15,8 @@ import (
 // commits. The payers are the accounts from 4 on.
 func BenchmarkAcceptedTransfers(b *testing.B) {
 	const batchSize, batchesPerBlock = 100, 40
-	for name, test := range map[string]struct{ needsReads, hasOverspender bool }{
-		"TimeOrderedIDs": {}, "RandomIDs": {needsReads: true}, "BesideAnOverspender": {hasOverspender: true},
+	for name, test := range map[string]struct{ needsReads, hasOverspender, hasMaxBalance bool }{
+		"TimeOrderedIDs": {}, "RandomIDs": {needsReads: true}, "BesideAnOverspender": {hasOverspender: true}, "WithMaxBalance": {hasMaxBalance: true},
 	} {
 		b.Run(name, func(b *testing.B) {
 			f, random := newFixture(b), rand.New(rand.NewPCG(1, 2))
@@ -24,6 +24,9 @@ func BenchmarkAcceptedTransfers(b *testing.B) {
 				for index := range keys {
 					isCandidate[index] = test.needsReads && number == 0
 				}
+			}
+			if test.hasMaxBalance {
+				f.orderProfile(block.MaxBalanceLimit, richBalance)
 			}
 			var batchTimes []time.Duration
 			for count := 0; count < b.N; count += batchSize * batchesPerBlock {
@@ -43,6 +46,7 @@ func BenchmarkAcceptedTransfers(b *testing.B) {
 					startTime := time.Now()
 					answers := f.submit("", operations...)
 					f.completeReads(Input{})
+					f.confirmIfRequested()
 					batchTimes = append(batchTimes, time.Since(startTime))
 					f.requireStatus(answers, receipt.StatusAccepted)
 				}

@@ -9,8 +9,9 @@ import (
 // Confirmation stands for all forwards that had arrived when it was requested. Its value is their number.
 type Confirmation uint64
 
-// confirmer serves the operations that would fail for lack of funds, an account or a payment. A read may already have
-// shown what is lacking, so each waits until the leader has consumed everything that was ordered before it arrived.
+// confirmer serves the operations that would fail for lack of funds, an account or a payment, and those that change what an
+// account keeps of a credit. A read may already have shown that credit, or what is lacking, so each waits until the leader has
+// consumed everything that was ordered before it arrived.
 type confirmer struct {
 	env    *environment
 	sealer *sealer

@@ -88,6 +88,9 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 	if e.sealer.dependsOnLead(operations) {
 		return e.refuseOperation(current, index, verdict{cause: CauseClockLead}), decided
 	}
+	if e.mustFollowFinalCredits(current, operations) {
+		return receipt.Receipt{}, needsConfirmation
+	}
 	if kind := operations[0].Kind; kind == block.KindRefund || kind == block.KindCapture || admitted == needsVerdict {
 		e.resolved[0] = e.resolveOperation(&operations[0], waiting, &e.resolvedDetails)
 		operations = e.resolved[:]
@@ -100,6 +103,11 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 		}
 	}
 	return e.sealer.executeOperation(&operations[0], current.Forward), decided
+}
+
+// mustFollowFinalCredits reports whether operations could overtake a credit that was final before current, and change what is diverted.
+func (e *executor) mustFollowFinalCredits(current *call, operations []block.Operation) bool {
+	return !e.confirmer.isConfirmed(current) && e.sealer.builder.AffectsNewCredits(operations)
 }
 
 // prepareRejection takes one operation or a linked group that may fail for a cause that another shard could remove. It

@@ -145,6 +145,8 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 	case e.sealer.dependsOnLead(operations):
 		answers[fresh[0]] = e.refuseOperation(current, first+fresh[0], verdict{cause: CauseClockLead})
 		return e.refuseFreshMembers(current, fresh, answers)
+	case e.mustFollowFinalCredits(current, operations):
+		return needsConfirmation
 	}
 	hasUnknownPayee := false
 	for _, position := range fresh {

@@ -27,7 +27,9 @@ func (f *fixture) orderBacklog() {
 
 // setBalance orders a payment that leaves payer, which has richBalance, with balance.
 func (f *fixture) setBalance(payer block.AccountID, balance uint64) {
-	f.requireResult(f.submit("", f.newPayments(payer, richBalance-balance)...), block.ResultOK)
+	answers := f.submit("", f.newPayments(payer, richBalance-balance)...)
+	f.confirmIfRequested()
+	f.requireResult(answers, block.ResultOK)
 	f.orderBacklog()
 }
 

@@ -29,6 +29,9 @@ func (f *fixture) orderProfile(kind block.LimitKind, amount uint64) {
 	f.orderRules(rules)
 }
 
+// noticeRules makes the view's rules apply to the credits that are ordered from now on, without opening a block.
+func (f *fixture) noticeRules() { f.sealer.getRules() }
+
 func (f *fixture) requireValidBlocks() {
 	f.t.Helper()
 	f.advance(2 * BlockInterval)
@@ -62,8 +65,9 @@ func TestOpenBlockTakesNoPaymentAfterAChangeOfProfile(t *testing.T) {
 func TestRejectionWaitsForAnUnorderedProfileAndItsDiversion(t *testing.T) {
 	f := newFixture(t)
 	f.setBalance(2, 0)
-	f.orderCredit(2, 30)
 	f.orderProfile(block.MaxBalanceLimit, 10)
+	f.noticeRules()
+	f.orderCredit(2, 30)
 	answers := f.submitConfirmed(f.newPayments(2, 11)...)
 	f.requireStatus(answers, receipt.StatusUnknown)
 	f.orderBacklog()
@@ -76,7 +80,7 @@ func TestRejectionDoesNotWaitForADiversionThatAReadShows(t *testing.T) {
 	f.setBalance(2, 0)
 	f.orderCredit(2, 30)
 	f.requireAsOfHeight(f.submitConfirmed(f.newPayments(2, 11)...), 3)
-	f.requireResult(f.submitDebit(10), block.ResultOK)
+	f.requireResult(f.submitConfirmed(f.newPayments(2, 10)...), block.ResultOK)
 }
 
 // Until the diversion is ordered, a read shows the debt as repaid, and so the account as empty.
@@ -99,6 +103,7 @@ func TestRejectedClosureWaitsForTheDiversionOfItsRepayment(t *testing.T) {
 func TestLargestGroupAndSegmentFitIfEveryCreditIsDiverted(t *testing.T) {
 	f := newFixture(t)
 	f.orderProfile(block.DailyCreditLimit, 0)
+	f.noticeRules()
 	f.appendSegment(block.MaxSegmentCredits)
 	f.requireResult(f.submitConfirmed(f.newSplitGroup(block.MaxLinkedOperations, block.MaxLegs, 4)...), block.ResultOK)
 	f.orderBacklog()

@@ -37,9 +37,10 @@ type sealer struct {
 	openTimestamp block.Timestamp
 	openFormat    block.Format
 	callerWeights map[string]int
-	// rules is the cache of getRules, for rulesConfig.
+	// rules are those of rulesConfig. The leader first saw them at rulesHeight.
 	rules       *block.LimitRules
 	rulesConfig *wire.Config
+	rulesHeight block.Height
 	// eventWeight is the sum of GetEventWeight over the open block's requests.
 	eventWeight int
 	// turnTime is the turn for which a timer waits, or zero. lastTurnTime is the one before.
@@ -63,6 +64,12 @@ type sealer struct {
 // prepareBlock makes sure that an open block can take all of the operations, and that no expired hold reserves money which
 // they need. It returns needsExecution then, decided at the backlog's cap, or else what the operations must wait for.
 func (s *sealer) prepareBlock(operations []block.Operation, current *call) progress {
+	if s.hasCreditsBeforeRules() && !s.consumeInboxThrough(s.rulesHeight, s.admission.getWeightLimit(current.Caller)) {
+		if s.env.budget <= 0 {
+			return needsBudget
+		}
+		return decided
+	}
 	for s.ensureCapacity(operations, current.Caller) {
 		hasLateDebits := s.builder.LoadLateDebits(operations, s.backlog) // FindBlockingHold counts them.
 		key, isBlocked := s.builder.FindBlockingHold(operations, s.getExpiryCutoff())
@@ -115,15 +122,27 @@ func (s *sealer) ensureCapacity(operations []block.Operation, caller string) boo
 	return isOpen
 }
 
-// getRules returns the view's limit rules.
+// getRules returns the limit rules for a new block: the view's, once the credits that precede them are consumed.
 func (s *sealer) getRules() *block.LimitRules {
-	if config := s.env.View.Config; config != s.rulesConfig {
-		s.rules, s.rulesConfig = chain.GetLimitRules(config), config
-		if s.builder.HasRules(s.rules) {
-			s.rules = s.builder.State().GetLimitRules() // HasRules then only compares pointers.
-		}
+	if s.hasCreditsBeforeRules() {
+		return s.builder.State().GetLimitRules()
 	}
 	return s.rules
+}
+
+// hasCreditsBeforeRules reports whether the view has new rules, and the inbox a segment that may have been final before they were
+// requested. A later one that it includes is concurrent with that request, which ends only once every shard has the rules.
+func (s *sealer) hasCreditsBeforeRules() bool {
+	if config := s.env.View.Config; config != s.rulesConfig {
+		if rules := chain.GetLimitRules(config); rules.GetID() != s.rules.GetID() {
+			s.rules, s.rulesHeight = rules, s.env.View.Height
+		}
+		if s.rules != nil && s.builder.HasRules(s.rules) {
+			s.rules = s.builder.State().GetLimitRules() // HasRules then only compares pointers.
+		}
+		s.rulesConfig = config
+	}
+	return !s.builder.HasRules(s.rules) && s.hasUnconsumedSegment(s.rulesHeight)
 }
 
 // needsLaterTimestamp reports whether the outcome of the operations could depend on an expiry, or a change of the day,
@@ -382,6 +401,9 @@ func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool 
 // runBackgroundWork adopts new limit rules, resumes after lost blocks and consumes credits, without waiting for a request.
 func (s *sealer) runBackgroundWork() {
 	weightLimit := s.admission.getBackgroundWeightLimit()
+	if weightLimit > 0 && s.hasCreditsBeforeRules() {
+		s.consumeInboxThrough(s.rulesHeight, weightLimit)
+	}
 	if weightLimit > 0 && (!s.builder.HasRules(s.getRules()) || s.builder.State().GetLostHeight() != 0) {
 		s.sealBlock()
 		s.openBlock(weightLimit, 0)
