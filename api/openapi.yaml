@@ -2588,7 +2588,7 @@ components:
              account_closed, linked_operation_failed, amount_missing, partly_lost.
              Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
              rate_limited.
-             STATUS_UNKNOWN has in_escrow for a linked transfer whose amount has gone into escrow. Its group may have ended since.
+             STATUS_UNKNOWN has in_escrow for a linked transfer whose escrow was open during the call.
           title: reason
           type: string
         refundedAmount:

@@ -34,6 +34,25 @@ func (n *Node) routeOperations(operations []block.Operation, options receipt.Opt
 	}
 }
 
+// readAccountsIn is linking.Routes.ReadAccountsIn.
+func (n *Node) readAccountsIn(shard block.ShardID, ids []block.AccountID, options query.Options, done func([]query.AccountResult)) {
+	view := n.ordering.View()
+	if view == nil {
+		done(nil)
+		return
+	}
+	n.Query(shard, view.Height, query.NewAccountsQuery(view, ids), options, func(answer *wire.ShardAnswer, err error) {
+		var accounts []query.AccountResult
+		if err == nil {
+			accounts, err = query.DecodeAccounts(answer, ids)
+		}
+		if err != nil {
+			accounts = nil
+		}
+		done(accounts)
+	})
+}
+
 // Lookup calls done with one receipt for each lookup, in order. There must be from 1 to router.MaxBatchSize, all of one shard.
 func (n *Node) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	n.linking.Lookup(lookups, options, done)

@@ -76,7 +76,10 @@ func (n *Node) createRoutes() {
 		})
 		loop.routers, n.routes = append(loop.routers, created), append(n.routes, route{loop, created})
 	}
-	n.linking = linking.Routes{ShardCount: len(n.routes), GetTime: n.loop.Now, AfterFunc: n.loop.AfterFunc, Route: n.routeOperations, LookUpIn: n.lookUpIn}
+	n.linking = linking.Routes{
+		ShardCount: len(n.routes), GetTime: n.loop.Now, AfterFunc: n.loop.AfterFunc,
+		Route: n.routeOperations, ReadAccountsIn: n.readAccountsIn, LookUpIn: n.lookUpIn,
+	}
 }
 
 // readConfirmedView is router.Options.ReadConfirmedView.

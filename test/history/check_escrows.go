@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // The rules of docs/linked-transfers.md. The feed does not show when a return releases a daily limit, so the workload's remote
@@ -74,6 +75,15 @@ func (c *checker) fundEscrow(event *api.TransferEvent, executedAt time.Time) err
 	return nil
 }
 
+func isEscrowTimeout(event *api.TransferEvent) bool {
+	return event.GetTransfer().GetKind() == api.Kind_KIND_CANCEL && event.Reason == "expired"
+}
+
+// mustShowExpiredMember is false only for a lookup that a node of release 5 may have answered with the record of the timeout.
+func (c *checker) mustShowExpiredMember(receipt *api.Receipt) bool {
+	return c.record.OpeningVersion >= version.V6 || receipt.GetTransfer().GetKind() != api.Kind_KIND_CANCEL
+}
+
 // decideEscrow verifies and applies the outcome of a member with an escrow.
 func (c *checker) decideEscrow(event *api.TransferEvent, executedAt time.Time) error {
 	key := getKey(event.Transfer)
@@ -82,7 +92,7 @@ func (c *checker) decideEscrow(event *api.TransferEvent, executedAt time.Time) e
 		return errors.New("the member has no open escrow in that account")
 	}
 	isOverdue := !executedAt.Before(funded.deadline)
-	if event.Transfer.Kind == api.Kind_KIND_CANCEL && event.Reason == "expired" {
+	if isEscrowTimeout(event) {
 		c.outcomes[key] = event
 	} else if cause := c.findCause(event); cause != nil && cause.request.Kind != api.Kind_KIND_CANCEL && !proto.Equal(cause.request, funded.request) {
 		return fmt.Errorf("the escrow is that of {%v}", funded.request)

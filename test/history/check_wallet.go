@@ -39,6 +39,9 @@ func (c *checker) checkGroups() {
 func (c *checker) checkLookupDetails(call *Call, receipt *api.Receipt) {
 	key := getKey(receipt)
 	event := c.outcomes[key]
+	if funded := c.model.escrows[key]; funded != nil && isEscrowTimeout(event) && c.mustShowExpiredMember(receipt) {
+		event = &api.TransferEvent{Status: event.Status, Transfer: funded.request, Caller: funded.event.Caller}
+	}
 	if event != nil && receipt.Transfer != nil && (!c.matchesEvent(receipt.Transfer, event) || receipt.GetCaller() != event.Caller) {
 		c.reportViolation(RuleIdentity, "%v: receipt {%v}, but the chain has {%v}", call, receipt, event)
 	}

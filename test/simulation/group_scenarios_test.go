@@ -113,6 +113,7 @@ func TestGroupEndsWithoutItsCaller(t *testing.T) {
 func TestOpenEscrowIsPaidByAResendOrReturnedByACancellation(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.proofTime = time.Second })
+	s.areClientsStopped = true // They would resend groups at random.
 	resent, cancelled := s.newGroup(0, 1), s.newGroup(0, 1)
 	attempts := s.submitBatch(s.nodes[0], slices.Concat(resent, cancelled), receipt.Options{Timeout: 500 * time.Millisecond})
 	s.runFor(5 * time.Second)

@@ -164,10 +164,8 @@ func (m *model) needsAdmin(operation *block.Operation) bool {
 func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 	err := errors.New("no submission that was not refused or dropped accounts for it")
 	for _, candidate := range attempts {
-		// Any caller may complete the group of a member whose escrow was authorized.
-		isAuthorized := ordered.operation.GetStage() == block.StagePayout && ordered.operation.Kind != block.KindCancel
 		if !candidate.operation.IsSameRequest(getRequest(ordered.operation)) || candidate.knownHeight >= ordered.entry.Height ||
-			m.needsAdmin(ordered.operation) && !candidate.options.Admin && !isAuthorized {
+			m.needsAdmin(ordered.operation) && !candidate.options.Admin {
 			continue
 		}
 		if candidate.isFinished {

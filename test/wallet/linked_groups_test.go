@@ -246,6 +246,11 @@ func (g *groupTest) checkRestoreWithOpenEscrow() {
 	returned, err := g.ledger.WaitForOutcome(g.Context(), client.Key{From: 6, ID: abandoned[1].ID})
 	harness.RequireNoError(g, err)
 	g.requireReceipt(returned, client.StatusRejected, "expired", "")
+	records, err := g.ledger.DescribeTransfers(g.Context(), returned.Key())
+	harness.RequireNoError(g, err)
+	if shown := records[0].Transfer; shown == nil || shown.Kind != abandoned[1].Kind || shown.To != 7 || shown.Amount != 300 {
+		g.Errorf("the lookup of the expired member has the transfer %+v, expected %+v", shown, abandoned[1])
+	}
 	g.requireBalance(6, "PHP", g.openingBalance-10)
 	g.requireBalance(7, "PHP", g.openingBalance+20)
 	g.requireBalance(g.escrow, "PHP", 0)

@@ -41,8 +41,8 @@ const (
 	// Returns amount of the payment payment_id. from is that payment's payee and to is its payer.
 	// The payment is a transfer, a split or a capture. Until it is final, its refund can be rejected as payment_not_found.
 	Kind_KIND_REFUND Kind = 6
-	// Submitted through CancelTransfers. A linked transfer whose escrow has timed out also has this kind in lookups and the feed,
-	// with the reason expired.
+	// Submitted through CancelTransfers. A linked transfer whose escrow has timed out also has this kind in the feed,
+	// with the reason expired. A lookup has the transfer.
 	Kind_KIND_CANCEL Kind = 7
 	// Submitted through FreezeAccounts.
 	Kind_KIND_FREEZE Kind = 8
@@ -653,7 +653,7 @@ type Receipt struct {
 	// account_closed, linked_operation_failed, amount_missing, partly_lost.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
 	// rate_limited.
-	// STATUS_UNKNOWN has in_escrow for a linked transfer whose amount has gone into escrow. Its group may have ended since.
+	// STATUS_UNKNOWN has in_escrow for a linked transfer whose escrow was open during the call.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The payer's shard.
 	Shard uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`

@@ -44,7 +44,7 @@ func (c *transfersCall) readDetails(answers []receipt.Receipt) {
 		c.finish()
 		return
 	}
-	c.ledger.Reader.ReadOrderedOperations(&d.keys, d.getOptions(), func(operations []*block.Operation) {
+	c.ledger.Reader.ReadOrderedRequests(&d.keys, d.getOptions(), func(operations []*block.Operation) {
 		if len(operations) > maxLoopElements {
 			go d.handleOperations(operations)
 		} else {

@@ -78,6 +78,11 @@ func (o *Operation) HasFundedEscrow() bool {
 	return o.GetStage() == StageEscrow && o.Result == ResultOK
 }
 
+// IsEscrowTimeout reports whether the executed operation is the record of an escrow that has passed its deadline, without the member's fields.
+func (o *Operation) IsEscrowTimeout() bool {
+	return o.Kind == KindCancel && o.GetStage() == StagePayout && o.Result == ResultExpired
+}
+
 // SpendsFunds reports whether the operation lowers what its payer has available.
 func (o *Operation) SpendsFunds() bool { return o.Kind.SpendsFunds() && o.GetStage() < StagePayout }
 

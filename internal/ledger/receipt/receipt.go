@@ -86,6 +86,21 @@ func (r Refusal) String() string { return refusalNames[r] }
 // IsTemporary reports whether the same request may succeed later. Such a receipt has a RetryAfter.
 func (r Refusal) IsTemporary() bool { return r >= RefusalOverloaded && r <= RefusalUnavailable }
 
+// IsDenial reports whether the refusal concerns the caller's token, so that another caller may run the same request.
+func (r Refusal) IsDenial() bool { return r == RefusalTreasury || r == RefusalPermissionDenied }
+
+// FindDenial returns why a caller with Options.Admin isAdmin and Options.TreasuryOnly isTreasuryOnly may not submit operation, if it
+// may not. isTreasury describes the operation's account.
+func FindDenial(operation *block.Operation, isTreasury, isAdmin, isTreasuryOnly bool) Refusal {
+	switch {
+	case isTreasury && !isAdmin:
+		return RefusalTreasury
+	case !isTreasury && isTreasuryOnly && (operation.Kind <= block.KindCancel || operation.Kind == block.KindAdjustHold) && !operation.GetDetails().Force:
+		return RefusalPermissionDenied
+	}
+	return RefusalNone
+}
+
 // retryAfter is two block intervals: a backlog that drains at all has room again by then.
 const retryAfter = 500 * time.Millisecond
 
@@ -99,7 +114,7 @@ type Receipt struct {
 	// KindExpireHold. It is 0 otherwise.
 	HoldEnding block.Kind
 	// IsEscrow means that the operation has only moved its amount to the escrow account Account, whose shard decides the outcome.
-	// A node gives its callers such a receipt only with StatusUnknown.
+	// A node gives its callers such a receipt only with StatusUnknown, and only if that shard has found the escrow open.
 	IsEscrow bool
 	// HasAmount is set for a successful transfer with UpTo, which has paid Amount. A recovered transfer may be one.
 	HasAmount bool
@@ -149,10 +164,8 @@ func NewRefused(shard block.ShardID, refusal Refusal) Receipt {
 }
 
 // ToUndecided returns what a caller is told about an operation with the receipt r, which IsEscrow, until its coordinator answers.
-// A failover can drop an escrow that is not final, so the result then names none.
-func (r *Receipt) ToUndecided() Receipt {
-	return Receipt{Status: StatusUnknown, IsEscrow: r.Status == StatusFinal, Shard: r.Shard}
-}
+// The result names no escrow, since only the coordinator knows whether that is still open.
+func (r *Receipt) ToUndecided() Receipt { return Receipt{Status: StatusUnknown, Shard: r.Shard} }
 
 // IsHoldWithUnknownEnding reports whether r is a lookup's answer about a final hold that may have ended. Such a receipt is
 // that of the hold with StatusUnknown, so that no reader takes the hold for open.

@@ -246,18 +246,12 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 	if details.Stage >= block.StagePayout {
 		return a.checkPayees(forward, index)
 	}
-	isTreasury := details.Treasury
-	if operation.Kind.HasPayer() {
-		if !a.env.View.HasAccount(operation.From) {
-			return verdict{CauseUnknownAccount, operation.From}
-		}
-		isTreasury = a.builder.GetAccount(operation.From.Index(len(a.env.View.Shards))).Treasury
+	if operation.Kind.HasPayer() && !a.env.View.HasAccount(operation.From) {
+		return verdict{CauseUnknownAccount, operation.From}
 	}
-	switch {
-	case isTreasury && !forward.Admin:
-		return verdict{CauseTreasury, operation.From}
-	case !isTreasury && forward.TreasuryOnly && (operation.Kind <= block.KindCancel || operation.Kind == block.KindAdjustHold) && !details.Force:
-		return verdict{CauseTreasuryOnly, operation.From}
+	switch denial := a.checkScope(forward, operation); {
+	case denial.cause != CauseNone:
+		return denial
 	case operation.Kind == block.KindReserveReference && operation.To != 0 && !a.env.View.HasAccount(operation.To):
 		return verdict{CauseUnknownAccount, operation.To}
 	case operation.Kind == block.KindReserveReference:
@@ -266,6 +260,21 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 		return cmp.Or(a.checkPayees(forward, index), a.checkInbox(details.EscrowAccount))
 	}
 	return a.checkPayees(forward, index)
+}
+
+// checkScope checks that the token of forward may use the account of operation, which must exist if it has one.
+func (a *admission) checkScope(forward *Forward, operation *block.Operation) verdict {
+	isTreasury := operation.GetDetails().Treasury
+	if operation.Kind.HasPayer() {
+		isTreasury = a.builder.GetAccount(operation.From.Index(len(a.env.View.Shards))).Treasury
+	}
+	switch denial := receipt.FindDenial(operation, isTreasury, forward.Admin, forward.TreasuryOnly); {
+	case denial == receipt.RefusalTreasury:
+		return verdict{CauseTreasury, operation.From}
+	case denial != receipt.RefusalNone:
+		return verdict{CauseTreasuryOnly, operation.From}
+	}
+	return verdict{}
 }
 
 func (a *admission) checkPayees(forward *Forward, index int) verdict {

@@ -210,10 +210,10 @@ func isResend(request, recorded *block.Operation) bool {
 }
 
 func (e *executor) answerDuplicate(current *call, index int, recorded *block.Operation, outcome receipt.Receipt) receipt.Receipt {
-	if denial := e.checkEscrowCancellation(current, index, &outcome); denial.cause != CauseNone {
-		return e.refuseOperation(current, index, denial)
-	}
 	if isResend(&current.Operations[index], recorded) {
+		if denial := e.checkEscrowAccess(current, index, &outcome); denial.cause != CauseNone {
+			return e.refuseOperation(current, index, denial)
+		}
 		if outcome.Epoch < e.env.Epoch {
 			e.sealer.recordInheritedDuplicate()
 		}

@@ -29,7 +29,7 @@ func (e *executor) returnEscrows(g *group, answers []receipt.Receipt) progress {
 			positions = append(positions, position)
 		}
 	}
-	if len(positions) == 0 || slices.ContainsFunc(answers, isTemporary) {
+	if len(positions) == 0 || slices.ContainsFunc(answers, isTemporary) || isOnlyDenied(answers) {
 		return decided
 	}
 	switch result := e.sealer.prepareBlock(operations, current); {
@@ -52,11 +52,21 @@ func (e *executor) returnEscrows(g *group, answers []receipt.Receipt) progress {
 	return decided
 }
 
-// checkEscrowCancellation returns the cause for which the operation of current at index may not learn that its ID has the receipt
-// outcome, if any. With that receipt a node goes on to end the escrow, and the coordinator knows nothing of the payer.
-func (e *executor) checkEscrowCancellation(current *call, index int, outcome *receipt.Receipt) verdict {
-	if !outcome.IsEscrow || current.Operations[index].Kind != block.KindCancel {
+// isOnlyDenied reports whether the group with answers is refused to this caller and no member has ended, so that another may complete it.
+func isOnlyDenied(answers []receipt.Receipt) bool {
+	return slices.ContainsFunc(answers, func(answer receipt.Receipt) bool { return answer.Refusal.IsDenial() }) &&
+		!slices.ContainsFunc(answers, func(answer receipt.Receipt) bool { return answer.Status != receipt.StatusRefused })
+}
+
+// checkEscrowAccess returns the cause for which the operation of current at index may not learn that its ID has the receipt outcome,
+// if any. With that receipt a node goes on to pay or to end the escrow, and the coordinator knows nothing of the payer.
+func (e *executor) checkEscrowAccess(current *call, index int, outcome *receipt.Receipt) verdict {
+	switch operation := &current.Operations[index]; {
+	case !outcome.IsEscrow:
 		return verdict{}
+	case operation.Kind == block.KindCancel:
+		return e.admission.checkAccounts(current.Forward, index)
+	default:
+		return e.admission.checkScope(current.Forward, operation)
 	}
-	return e.admission.checkAccounts(current.Forward, index)
 }

@@ -185,16 +185,18 @@ func TestRejectionForADebitLimitCountsAnOrderedReturn(t *testing.T) {
 	requireResults(t, answers, block.ResultOK)
 }
 
-func TestCancellationOfAnEscrowNeedsTheScopeOfItsPayer(t *testing.T) {
+func TestCancellationOrResendOfAnEscrowNeedsTheScopeOfItsPayer(t *testing.T) {
 	f := newFixture(t)
 	member := stageGroup(slices.Concat(f.newTransfers(1, 3, 4), f.newTransfers(1, 2, 4)), block.StageEscrow)[1]
 	f.submit("a", member)
-	cancellation := []block.Operation{{Kind: block.KindCancel, ID: member.ID, From: member.From}}
-	if answer := f.submitForward(&Forward{Caller: "b", TreasuryOnly: true, Operations: cancellation})[0]; answer.Refusal != receipt.RefusalPermissionDenied {
-		t.Errorf("a token that may not debit the payer gets %+v, expected a refusal", answer)
-	}
-	if answer := f.submit("a", cancellation...)[0]; !answer.IsEscrow {
-		t.Errorf("a token that may debit the payer gets %+v, expected the escrow", answer)
+	for _, request := range []block.Operation{{Kind: block.KindCancel, ID: member.ID, From: member.From}, member} {
+		answers := f.submitForward(&Forward{Caller: "b", TreasuryOnly: true, Operations: []block.Operation{request}})
+		if answers[0].Refusal != receipt.RefusalPermissionDenied {
+			t.Errorf("a %s by a token that may not debit the payer gets %+v, expected a refusal", request.Kind, answers[0])
+		}
+		if answer := f.submit("a", request)[0]; !answer.IsEscrow {
+			t.Errorf("a %s by a token that may debit the payer gets %+v, expected the escrow", request.Kind, answer)
+		}
 	}
 }
 
@@ -215,4 +217,14 @@ func TestPayeeThatIsClosedBetweenTheStepsIsNamed(t *testing.T) {
 	if f.countReturns() != 2 || f.Summarize().EscrowCount != 0 {
 		t.Errorf("the blocks have %d returns and the summary is %+v, expected 2 and no escrow", f.countReturns(), f.Summarize())
 	}
+}
+
+func TestGroupThatIsDeniedToItsCallerKeepsItsEscrows(t *testing.T) {
+	f := newFixture(t)
+	group := f.newRemoteGroup()
+	f.orderEscrows(time.Minute, group)
+	answers := f.submitForward(&Forward{Caller: "b", TreasuryOnly: true, Operations: stageGroup(group, block.StagePayout)})
+	f.confirmIfRequested()
+	f.requireStatus(answers, receipt.StatusRefused)
+	requireResults(t, f.submitConfirmed(stageGroup(group, block.StagePayout)...), block.ResultOK)
 }

@@ -60,8 +60,11 @@ func (r *Routes) lookUpEndings(lookups []receipt.Lookup, answers []receipt.Recei
 	record := func(indexes []int, endings []receipt.Receipt) {
 		mutex.Lock()
 		for position, ending := range endings {
-			if ending.Status.IsPending() || ending.Status.IsOrdered() || ending.Refusal == receipt.RefusalPartlyLost {
-				answers[indexes[position]] = ending
+			switch answer := &answers[indexes[position]]; {
+			case ending.Status.IsPending() || ending.Status.IsOrdered() || ending.Refusal == receipt.RefusalPartlyLost:
+				*answer = ending
+			case ending.Status == receipt.StatusNotFound || ending.Status == receipt.StatusDropped:
+				answer.IsEscrow = true
 			}
 		}
 		openCount -= max(len(indexes), 1)

@@ -60,6 +60,8 @@ type step struct {
 	// A step waits until isStarted is set, and then runs until openCount is 0.
 	isStarted bool
 	openCount int
+	// hasEndedMember is set for a groupStep that no caller can complete any more.
+	hasEndedMember bool
 	// isRepeated is set once the step has finished and was reset.
 	isRepeated bool
 }
@@ -142,7 +144,7 @@ func (s *submission) isRepeatable(current *step) (hasUnknownPayer bool) {
 
 // startSteps returns the operations of the steps that can start now, and refuses those that never can.
 func (s *submission) startSteps(hasTime bool) (next batch) {
-	if s.waitingCount == 0 {
+	if s.waitingCount == 0 || s.isCheckingScopes {
 		return batch{}
 	}
 	next = s.startWaitingSteps(hasTime)
@@ -252,6 +254,8 @@ func (s *submission) sumObstacles(position int, obstacles map[block.AccountID]ob
 		switch answer := &s.members[escrow.first].answer; {
 		case !escrow.isFinished() && !escrow.isRepeated:
 			sum.add(obstacle{isDelayed: true, delay: escrow.delay + roundDelay})
+		case answer.Refusal.IsDenial() && !current.hasEndedMember: // The coordinator would reject a group that another caller may run.
+			sum.add(obstacle{refusal: receipt.RefusalUnavailable})
 		case answer.GetUnknownPayer(s.operations[escrow.first].From) == 0: // An unknown payer fails the group, which returns the other escrows.
 			sum.add(findObstacle(s.operations[escrow.first].From, answer))
 		}

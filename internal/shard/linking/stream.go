@@ -92,7 +92,7 @@ func (s *submission) joinStream() {
 		if previous != nil && previous.owner == s {
 			continue
 		}
-		entry := &streamEntry{owner: s, payer: payer, previous: previous}
+		entry := &streamEntry{owner: s, payer: payer, previous: previous, delay: excessiveDelay}
 		if previous != nil {
 			previous.next = entry
 		}

@@ -20,6 +20,8 @@ type Routes struct {
 	AfterFunc func(delay time.Duration, task func()) (cancel func())
 	// Route sends each operation to the router of its Shard, and otherwise has the contract of Submit.
 	Route func(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update))
+	// ReadAccountsIn gives the accounts ids of shard at a recent height, which need not be the newest. It gives none after a failure.
+	ReadAccountsIn func(shard block.ShardID, ids []block.AccountID, options query.Options, done func([]query.AccountResult))
 	// LookUpIn is router.Router.Lookup of shard.
 	LookUpIn func(shard block.ShardID, lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt))
 }
@@ -43,10 +45,10 @@ func (r *Routes) Submit(operations []block.Operation, options receipt.Options, d
 		stream = new(Stream)
 	}
 	stream.mutex.Lock()
-	defer stream.unlockAndRoute(r)
 	isBehind := stream.hasWaitingPayer(operations)
 	if !needsSteps && !isBehind {
 		stream.unrouted = append(stream.unrouted, routeCall{operations, options, deliver})
+		stream.unlockAndRoute(r)
 		return
 	}
 	s := &submission{
@@ -64,7 +66,12 @@ func (r *Routes) Submit(operations []block.Operation, options receipt.Options, d
 	if isBehind {
 		s.startDeadlineTimer()
 	}
+	check := s.planScopeCheck()
 	s.advance(options.Timeout, true)
+	stream.unlockAndRoute(r)
+	if check != nil {
+		check.readPayers()
+	}
 }
 
 // submission is a call in progress. Its steps are in the order of the operations.
@@ -82,6 +89,8 @@ type submission struct {
 	steps        []step
 	waitingCount int
 	members      []member
+	// isCheckingScopes keeps every step waiting: see scopes.go.
+	isCheckingScopes bool
 	// updates are not yet delivered.
 	updates []receipt.Update
 	// entries has the payers for which the later calls of the stream must wait, and isStale is set while Stream.stale has the call.
@@ -93,6 +102,8 @@ type submission struct {
 type member struct {
 	// answer is the last receipt from the payer's shard, or the node's own refusal.
 	answer receipt.Receipt
+	// outcome is the ordered receipt that a scopeCheck has found for the ID, or nil.
+	outcome *receipt.Receipt
 	// isReported is set once the caller has the last update.
 	isReported bool
 	// isDeferred means that answer is a permanent refusal, which the caller gets only once no waiting step can cause a repetition.
@@ -148,6 +159,8 @@ func (s *submission) recordUpdate(at target, stage block.Stage, update receipt.U
 	}
 	switch {
 	case stage == block.StageFailed, answer.IsEscrow && !update.Last:
+	case answer.Refusal.IsDenial() && s.members[at.index].outcome != nil: // The payer's shard does not know that the escrow has ended.
+		s.reportAnswer(at.index, *s.members[at.index].outcome, true)
 	case answer.IsEscrow && answer.Status == receipt.StatusFinal:
 		if s.operations[at.index].Kind == block.KindCancel {
 			s.addStep(step{kind: cancellationStep, first: at.index, end: at.index + 1})

@@ -40,6 +40,9 @@ type timer struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, answerers: map[byte]func(receipt.Receipt, bool){}}
 	f.routes = &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return f.now }, Route: f.routeOperations}
+	f.routes.ReadAccountsIn = func(_ block.ShardID, _ []block.AccountID, _ query.Options, done func([]query.AccountResult)) {
+		done(nil)
+	}
 	f.routes.AfterFunc = func(delay time.Duration, task func()) func() {
 		f.timers = append(f.timers, timer{f.now.Add(delay), task})
 		return nil
@@ -195,26 +198,40 @@ func TestGroupIsAcceptedOnlyByItsCoordinator(t *testing.T) {
 	f.requireAnswers("accepted,accepted")
 }
 
-func TestReceiptIsInEscrowOnlyOnceTheEscrowIsFinal(t *testing.T) {
-	for status, expected := range map[receipt.Status]bool{receipt.StatusAccepted: false, receipt.StatusFinal: true} {
+func TestReceiptIsInEscrowOnlyIfTheCoordinatorFindsTheFinalEscrowOpen(t *testing.T) {
+	for _, test := range []struct {
+		funding, ending receipt.Status
+		expected        bool
+	}{
+		{receipt.StatusAccepted, receipt.StatusNotFound, false},
+		{receipt.StatusFinal, receipt.StatusUnknown, false},
+		{receipt.StatusFinal, receipt.StatusNotFound, true},
+	} {
 		funding := escrowed
-		funding.Status = status
+		funding.Status = test.funding
 		f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2})
 		f.finishOperations(funding, 1)
-		if status == receipt.StatusFinal {
+		if test.funding == receipt.StatusFinal {
 			f.finishOperations(receipt.NewRefused(1, receipt.RefusalOverloaded), 0, 1)
 		}
-		if answer := f.lastAnswers[1]; answer.Status != receipt.StatusUnknown || answer.IsEscrow != expected {
-			t.Errorf("a submission whose escrow is %s got %+v, expected status unknown with IsEscrow %t", status, answer, expected)
+		if answer := f.lastAnswers[1]; answer.Status != receipt.StatusUnknown || answer.IsEscrow {
+			t.Errorf("a submission with %+v got %+v, expected status unknown without IsEscrow", test, answer)
 		}
-		routes := &Routes{ShardCount: testShardCount, GetTime: func() time.Time { return time.Time{} }}
-		routes.LookUpIn = func(_ block.ShardID, _ []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
-			done([]receipt.Receipt{funding})
+		f.routes.LookUpIn = func(shard block.ShardID, _ []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
+			done([]receipt.Receipt{map[block.ShardID]receipt.Receipt{2: funding, 1: {Status: test.ending}}[shard]})
 		}
 		var answers []receipt.Receipt
-		routes.Lookup([]receipt.Lookup{{Key: block.Key{From: 2}}}, query.Options{}, func(found []receipt.Receipt) { answers = found })
-		if len(answers) != 1 || answers[0].Status != receipt.StatusUnknown || answers[0].IsEscrow != expected {
-			t.Errorf("a lookup whose escrow is %s got %+v, expected status unknown with IsEscrow %t", status, answers, expected)
+		f.routes.Lookup([]receipt.Lookup{{Key: block.Key{From: 2}}}, query.Options{Timeout: time.Second}, func(found []receipt.Receipt) { answers = found })
+		if len(answers) != 1 || answers[0].Status != receipt.StatusUnknown || answers[0].IsEscrow != test.expected {
+			t.Errorf("a lookup with %+v got %+v, expected status unknown with IsEscrow %t", test, answers, test.expected)
 		}
 	}
+}
+
+func TestRemoteMemberThatOnlyItsShardDeniesDoesNotFailItsGroup(t *testing.T) {
+	f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2, 3})
+	f.finishOperations(receipt.NewRefused(2, receipt.RefusalTreasury), 1)
+	f.finishOperations(escrowed, 2)
+	f.requireRouted("1escrow 2escrow")
+	f.requireAnswers("refused:unavailable,refused:treasury_requires_admin,unknown")
 }
