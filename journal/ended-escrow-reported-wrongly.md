@@ -18,7 +18,7 @@
 
 **Fix.** A lookup that finds such a record reads the member from its payer's shard. That also corrects the lookups of earlier timeouts.
 
-**Still open: the feed** has the event with `KIND_CANCEL`. A response holds whole blocks within 4 MiB, which leaders ensure by weighing each event. A block can time out 4,096 escrows, and with 64 credits and their texts
-those events would have over 7 MB. The coordinator does not know their size, so it would have to assume the largest, and return 30 times fewer escrows in a block, or get the weight in a new field of the escrow.
+**Still open: the feed** has the event with `KIND_CANCEL`. A response holds whole blocks within 4 MiB, which leaders ensure by weighing each event. A block can time out about 2,000 escrows, and with 64 credits and their texts
+those events alone would exceed that. The coordinator does not know their size, so it would have to assume the largest, and return 30 times fewer escrows in a block, or get the weight in a new field of the escrow.
 
 **Test.** `TestLinkedGroupsAcrossShards`, and the history checker's rule for a lookup's transfer.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // newGroup returns a linked payment of 1 from an account of each of shards.
@@ -126,4 +128,28 @@ func TestOpenEscrowIsPaidByAResendOrReturnedByACancellation(t *testing.T) {
 	if err := s.checkHistory(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestEscrowsQueryFindsThePayersOfOpenEscrows(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, func(p *parameters) { p.proofTime = time.Second })
+	s.areClientsStopped = true // They would resend groups at random.
+	group := s.newGroup(0, 1)
+	payer := uint64(group[1].From)
+	requirePayers := func(state string, expected ...uint64) {
+		var answer *wire.ShardAnswer
+		request := &wire.ShardQuery{Query: &wire.ShardQuery_Escrows{Escrows: &wire.EscrowsQuery{Payers: []uint64{payer, payer + 2}}}}
+		s.nodes[0].node.Query(0, s.observeNodes(), request, query.Options{Timeout: time.Second}, func(found *wire.ShardAnswer, _ error) { answer = found })
+		s.runUntil(time.Second, func() bool { return answer != nil })
+		if answer == nil || !slices.Equal(answer.GetEscrowPayers(), expected) {
+			t.Errorf("with an escrow that is %s the answer is {%v}, expected the payers %v", state, answer, expected)
+		}
+	}
+	s.submitBatch(s.nodes[0], group, receipt.Options{Timeout: 500 * time.Millisecond})
+	s.runUntil(time.Minute, func() bool { return s.observeNodes() == 1 })
+	requirePayers("in the inbox", payer)
+	s.runUntil(time.Minute, func() bool { return s.observeNodes() == 2 })
+	requirePayers("consumed", payer)
+	s.requireLastStatus(s.submitBatch(s.nodes[0], group, receipt.Options{Timeout: time.Minute}), receipt.StatusFinal)
+	requirePayers("paid")
 }

@@ -57,6 +57,7 @@ func TestLinkedGroupsAcrossShards(t *testing.T) {
 	g.checkStatements()
 	g.checkGroupsBehindAnUnknownPayer()
 	g.checkEveryHeight()
+	g.checkClosureWithOpenEscrow()
 	g.checkRestoreWithOpenEscrow()
 }
 
@@ -220,6 +221,25 @@ func (g *groupTest) checkEveryHeight() {
 	if escrowHeightCount == 0 {
 		g.Error("no height has money in escrow")
 	}
+}
+
+// checkClosureWithOpenEscrow tries to close an account whose whole balance is in escrow.
+func (g *groupTest) checkClosureWithOpenEscrow() {
+	const payer = 8
+	account, err := g.ledger.GetAccount(g.Context(), payer)
+	harness.RequireNoError(g, err)
+	remote := client.Transfer{ID: client.NewID(), From: payer, To: 7, Amount: account.Balance}
+	g.cluster.OpenEscrows(g, g.ledger, client.Transfer{ID: client.NewID(), From: 5, To: 7, Amount: 1, Linked: true}, remote)
+	closure := client.FreezeChange{ID: client.NewID(), Account: payer}
+	_, answer := harness.PostJSON(g, g.cluster.ClientConfig.Endpoints[0], g.cluster.ClientConfig.Token, "CloseAccounts",
+		fmt.Sprintf(`{"changes": [{"id": %q, "account": %d}]}`, closure.ID, payer))
+	if !strings.Contains(answer, "in escrow on shard 1") {
+		g.Fatalf("the closure has the answer %s, expected a refusal that names the escrow", answer)
+	}
+	_, err = g.ledger.CancelTransfers(g.Context(), client.Key{From: payer, ID: remote.ID})
+	harness.RequireNoError(g, err)
+	receipt, _ := g.ledger.CloseAccount(g.Context(), closure)
+	g.requireReceipt(receipt, client.StatusRejected, "account_not_empty", "")
 }
 
 // checkRestoreWithOpenEscrow backs up between the two steps of two groups. After the restore, a resend pays one, and the other is

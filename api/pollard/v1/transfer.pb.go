@@ -76,8 +76,8 @@ const (
 	// feed have this kind and the next.
 	Kind_KIND_ESCROW Kind = 18
 	// The ledger's own move of that amount back to the payer, after the transfer payment_id was rejected.
-	// It reaches a payer that has been closed since. It releases the payer's debit limits and counts against no credit limit, but
-	// what exceeds max_balance is diverted.
+	// It reaches a payer whose closure was concurrent with the escrow. It releases the payer's debit limits and counts against no
+	// credit limit, but what exceeds max_balance is diverted.
 	Kind_KIND_RETURN_ESCROW Kind = 19
 	// Makes the hold hold_id reserve amount from now on, beside what was captured. An increase faces the rules of a new hold.
 	// It counts against the debit limits of the day and month in which it runs. A capture uses the hold's oldest part first, and

@@ -111,7 +111,7 @@ func (s *Service) SetAccountCodes(ctx context.Context, request *pollardv1.SetAcc
 
 // CloseAccounts implements pollard.v1.LedgerService.
 func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAccountsRequest) (*pollardv1.CloseAccountsResponse, error) {
-	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindCloseAccount))
+	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), s.newClosureParser(ctx, request.GetChanges()))
 	isFinal := func(answer *pollardv1.Receipt) bool { return answer.GetStatus() == pollardv1.Status_STATUS_FINAL }
 	var height block.Height
 	for _, answer := range receipts {

@@ -131,6 +131,34 @@ func (s *State) returnEscrow(rejected *block.Operation, resolved *block.Resolved
 	return nil
 }
 
+// VisitEscrowPayers calls visit with the payer of each open escrow among up to slotCount slots from firstSlot, which counts from 1.
+// It returns the next slot, or 0 if no later one has an escrow.
+func (s *State) VisitEscrowPayers(firstSlot, slotCount uint64, visit func(block.AccountID)) (nextSlot uint64) {
+	if !s.hasEscrowedMoney() {
+		return 0
+	}
+	for slot := firstSlot; slot <= s.holdSlotCount; slot++ {
+		if slot-firstSlot == slotCount {
+			return slot
+		}
+		if record := s.holds.getRecordAt(int(slot - 1)); readHoldPayer(record).Shard(s.shardCount) != s.shard {
+			if open := s.decodeHold(record); open.isEscrow() {
+				visit(open.key.From)
+			}
+		}
+	}
+	return 0
+}
+
+func (s *State) hasEscrowedMoney() bool {
+	for asset := range block.MaxAssetCount {
+		if s.GetAccount(block.NewEscrowAccountID(s.shard, block.AssetID(asset), s.shardCount).Index(s.shardCount)).Balance > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // CountEscrows returns the number of open escrows.
 func (b *Builder) CountEscrows() int { return b.state.expiries.escrowCount }
 

@@ -96,6 +96,7 @@ type ShardQuery struct {
 	//	*ShardQuery_Holds
 	//	*ShardQuery_Totals
 	//	*ShardQuery_RulesVersion
+	//	*ShardQuery_Escrows
 	Query         isShardQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,6 +247,15 @@ func (x *ShardQuery) GetRulesVersion() *RulesVersionQuery {
 	return nil
 }
 
+func (x *ShardQuery) GetEscrows() *EscrowsQuery {
+	if x != nil {
+		if x, ok := x.Query.(*ShardQuery_Escrows); ok {
+			return x.Escrows
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Query interface {
 	isShardQuery_Query()
 }
@@ -298,6 +308,10 @@ type ShardQuery_RulesVersion struct {
 	RulesVersion *RulesVersionQuery `protobuf:"bytes,20,opt,name=rules_version,json=rulesVersion,proto3,oneof"`
 }
 
+type ShardQuery_Escrows struct {
+	Escrows *EscrowsQuery `protobuf:"bytes,21,opt,name=escrows,proto3,oneof"`
+}
+
 func (*ShardQuery_Accounts) isShardQuery_Query() {}
 
 func (*ShardQuery_AccountRange) isShardQuery_Query() {}
@@ -322,6 +336,8 @@ func (*ShardQuery_Totals) isShardQuery_Query() {}
 
 func (*ShardQuery_RulesVersion) isShardQuery_Query() {}
 
+func (*ShardQuery_Escrows) isShardQuery_Query() {}
+
 // ShardAnswer has the field that belongs to the query.
 type ShardAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -345,6 +361,8 @@ type ShardAnswer struct {
 	// Replaces the path of an operation that exists.
 	EvidenceRefusal EvidenceRefusal `protobuf:"varint,13,opt,name=evidence_refusal,json=evidenceRefusal,proto3,enum=pollard.wire.EvidenceRefusal" json:"evidence_refusal,omitempty"`
 	RulesVersion    uint64          `protobuf:"varint,20,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The payers of an EscrowsQuery that have an open escrow.
+	EscrowPayers []uint64 `protobuf:"varint,21,rep,packed,name=escrow_payers,json=escrowPayers,proto3" json:"escrow_payers,omitempty"`
 	// Replaces an answer that depends on lost blocks, and says which.
 	LostBlocks    string `protobuf:"bytes,180,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -472,11 +490,64 @@ func (x *ShardAnswer) GetRulesVersion() uint64 {
 	return 0
 }
 
+func (x *ShardAnswer) GetEscrowPayers() []uint64 {
+	if x != nil {
+		return x.EscrowPayers
+	}
+	return nil
+}
+
 func (x *ShardAnswer) GetLostBlocks() string {
 	if x != nil {
 		return x.LostBlocks
 	}
 	return ""
+}
+
+// EscrowsQuery asks which of payers have an open escrow with the shard as its coordinator. The answer has each escrow that was ordered
+// up to the query's height and has not ended since. It needs cluster version 6.
+type EscrowsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payers        []uint64               `protobuf:"varint,1,rep,packed,name=payers,proto3" json:"payers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowsQuery) Reset() {
+	*x = EscrowsQuery{}
+	mi := &file_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowsQuery) ProtoMessage() {}
+
+func (x *EscrowsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowsQuery.ProtoReflect.Descriptor instead.
+func (*EscrowsQuery) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EscrowsQuery) GetPayers() []uint64 {
+	if x != nil {
+		return x.Payers
+	}
+	return nil
 }
 
 // RulesVersionQuery asks for the version of the block.LimitRules in the state at the query's height. It needs cluster version 5.
@@ -488,7 +559,7 @@ type RulesVersionQuery struct {
 
 func (x *RulesVersionQuery) Reset() {
 	*x = RulesVersionQuery{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +571,7 @@ func (x *RulesVersionQuery) String() string {
 func (*RulesVersionQuery) ProtoMessage() {}
 
 func (x *RulesVersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +584,7 @@ func (x *RulesVersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesVersionQuery.ProtoReflect.Descriptor instead.
 func (*RulesVersionQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 type AccountsQuery struct {
@@ -526,7 +597,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +609,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +622,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccountsQuery) GetIndexes() []uint64 {
@@ -572,7 +643,7 @@ type AccountRangeQuery struct {
 
 func (x *AccountRangeQuery) Reset() {
 	*x = AccountRangeQuery{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +655,7 @@ func (x *AccountRangeQuery) String() string {
 func (*AccountRangeQuery) ProtoMessage() {}
 
 func (x *AccountRangeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +668,7 @@ func (x *AccountRangeQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRangeQuery.ProtoReflect.Descriptor instead.
 func (*AccountRangeQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccountRangeQuery) GetFirstIndex() uint64 {
@@ -625,7 +696,7 @@ type TotalsQuery struct {
 
 func (x *TotalsQuery) Reset() {
 	*x = TotalsQuery{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +708,7 @@ func (x *TotalsQuery) String() string {
 func (*TotalsQuery) ProtoMessage() {}
 
 func (x *TotalsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +721,7 @@ func (x *TotalsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalsQuery.ProtoReflect.Descriptor instead.
 func (*TotalsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TotalsQuery) GetAsset() uint32 {
@@ -676,7 +747,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +759,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +772,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Total) GetAsset() uint32 {
@@ -766,7 +837,7 @@ type BodiesQuery struct {
 
 func (x *BodiesQuery) Reset() {
 	*x = BodiesQuery{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +849,7 @@ func (x *BodiesQuery) String() string {
 func (*BodiesQuery) ProtoMessage() {}
 
 func (x *BodiesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +862,7 @@ func (x *BodiesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodiesQuery.ProtoReflect.Descriptor instead.
 func (*BodiesQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BodiesQuery) GetFirstNumber() uint64 {
@@ -836,7 +907,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +919,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +932,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementQuery) GetAccount() uint64 {
@@ -931,7 +1002,7 @@ type StatementCursor struct {
 
 func (x *StatementCursor) Reset() {
 	*x = StatementCursor{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1014,7 @@ func (x *StatementCursor) String() string {
 func (*StatementCursor) ProtoMessage() {}
 
 func (x *StatementCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1027,7 @@ func (x *StatementCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementCursor.ProtoReflect.Descriptor instead.
 func (*StatementCursor) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatementCursor) GetHeight() uint64 {
@@ -985,7 +1056,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1068,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1081,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatementPage) GetAccountExists() bool {
@@ -1059,7 +1130,7 @@ type StatementEntry struct {
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1142,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1155,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatementEntry) GetHeight() uint64 {
@@ -1191,7 +1262,7 @@ type OperationQuery struct {
 
 func (x *OperationQuery) Reset() {
 	*x = OperationQuery{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1274,7 @@ func (x *OperationQuery) String() string {
 func (*OperationQuery) ProtoMessage() {}
 
 func (x *OperationQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1287,7 @@ func (x *OperationQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationQuery.ProtoReflect.Descriptor instead.
 func (*OperationQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OperationQuery) GetFrom() uint64 {
@@ -1257,7 +1328,7 @@ type AccountPathQuery struct {
 
 func (x *AccountPathQuery) Reset() {
 	*x = AccountPathQuery{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1340,7 @@ func (x *AccountPathQuery) String() string {
 func (*AccountPathQuery) ProtoMessage() {}
 
 func (x *AccountPathQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1353,7 @@ func (x *AccountPathQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPathQuery.ProtoReflect.Descriptor instead.
 func (*AccountPathQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountPathQuery) GetAccount() uint64 {
@@ -1305,7 +1376,7 @@ type MerklePath struct {
 
 func (x *MerklePath) Reset() {
 	*x = MerklePath{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1388,7 @@ func (x *MerklePath) String() string {
 func (*MerklePath) ProtoMessage() {}
 
 func (x *MerklePath) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1401,7 @@ func (x *MerklePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerklePath.ProtoReflect.Descriptor instead.
 func (*MerklePath) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MerklePath) GetHeight() uint64 {
@@ -1359,7 +1430,7 @@ type RecordedPayment struct {
 
 func (x *RecordedPayment) Reset() {
 	*x = RecordedPayment{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1442,7 @@ func (x *RecordedPayment) String() string {
 func (*RecordedPayment) ProtoMessage() {}
 
 func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1455,7 @@ func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedPayment.ProtoReflect.Descriptor instead.
 func (*RecordedPayment) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordedPayment) GetTo() uint64 {
@@ -1417,7 +1488,7 @@ type OperationsQuery struct {
 
 func (x *OperationsQuery) Reset() {
 	*x = OperationsQuery{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1500,7 @@ func (x *OperationsQuery) String() string {
 func (*OperationsQuery) ProtoMessage() {}
 
 func (x *OperationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1513,7 @@ func (x *OperationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationsQuery.ProtoReflect.Descriptor instead.
 func (*OperationsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OperationsQuery) GetKeys() []*OperationQuery {
@@ -1463,7 +1534,7 @@ type RefundsQuery struct {
 
 func (x *RefundsQuery) Reset() {
 	*x = RefundsQuery{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1546,7 @@ func (x *RefundsQuery) String() string {
 func (*RefundsQuery) ProtoMessage() {}
 
 func (x *RefundsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1559,7 @@ func (x *RefundsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundsQuery.ProtoReflect.Descriptor instead.
 func (*RefundsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefundsQuery) GetKeys() []*OperationQuery {
@@ -1518,7 +1589,7 @@ type HoldsQuery struct {
 
 func (x *HoldsQuery) Reset() {
 	*x = HoldsQuery{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1601,7 @@ func (x *HoldsQuery) String() string {
 func (*HoldsQuery) ProtoMessage() {}
 
 func (x *HoldsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1614,7 @@ func (x *HoldsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsQuery.ProtoReflect.Descriptor instead.
 func (*HoldsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HoldsQuery) GetAccount() uint64 {
@@ -1578,7 +1649,7 @@ type HoldsPage struct {
 
 func (x *HoldsPage) Reset() {
 	*x = HoldsPage{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1661,7 @@ func (x *HoldsPage) String() string {
 func (*HoldsPage) ProtoMessage() {}
 
 func (x *HoldsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1674,7 @@ func (x *HoldsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsPage.ProtoReflect.Descriptor instead.
 func (*HoldsPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HoldsPage) GetHolds() []*OpenHold {
@@ -1637,7 +1708,7 @@ type OpenHold struct {
 
 func (x *OpenHold) Reset() {
 	*x = OpenHold{}
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1720,7 @@ func (x *OpenHold) String() string {
 func (*OpenHold) ProtoMessage() {}
 
 func (x *OpenHold) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1733,7 @@ func (x *OpenHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
 func (*OpenHold) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{20}
+	return file_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenHold) GetId() []byte {
@@ -1725,7 +1796,7 @@ var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\fpollard.wire\"\xfb\x05\n" +
+	"\vquery.proto\x12\fpollard.wire\"\xb3\x06\n" +
 	"\n" +
 	"ShardQuery\x129\n" +
 	"\baccounts\x18\x01 \x01(\v2\x1b.pollard.wire.AccountsQueryH\x00R\baccounts\x12F\n" +
@@ -1742,8 +1813,9 @@ const file_query_proto_rawDesc = "" +
 	"\arefunds\x18\v \x01(\v2\x1a.pollard.wire.RefundsQueryH\x00R\arefunds\x120\n" +
 	"\x05holds\x18\f \x01(\v2\x18.pollard.wire.HoldsQueryH\x00R\x05holds\x123\n" +
 	"\x06totals\x18( \x01(\v2\x19.pollard.wire.TotalsQueryH\x00R\x06totals\x12F\n" +
-	"\rrules_version\x18\x14 \x01(\v2\x1f.pollard.wire.RulesVersionQueryH\x00R\frulesVersionB\a\n" +
-	"\x05query\"\xe1\x04\n" +
+	"\rrules_version\x18\x14 \x01(\v2\x1f.pollard.wire.RulesVersionQueryH\x00R\frulesVersion\x126\n" +
+	"\aescrows\x18\x15 \x01(\v2\x1a.pollard.wire.EscrowsQueryH\x00R\aescrowsB\a\n" +
+	"\x05query\"\x86\x05\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
@@ -1761,9 +1833,12 @@ const file_query_proto_rawDesc = "" +
 	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\x12+\n" +
 	"\x06totals\x18( \x03(\v2\x13.pollard.wire.TotalR\x06totals\x12H\n" +
 	"\x10evidence_refusal\x18\r \x01(\x0e2\x1d.pollard.wire.EvidenceRefusalR\x0fevidenceRefusal\x12#\n" +
-	"\rrules_version\x18\x14 \x01(\x04R\frulesVersion\x12 \n" +
+	"\rrules_version\x18\x14 \x01(\x04R\frulesVersion\x12#\n" +
+	"\rescrow_payers\x18\x15 \x03(\x04R\fescrowPayers\x12 \n" +
 	"\vlost_blocks\x18\xb4\x01 \x01(\tR\n" +
-	"lostBlocks\"\x13\n" +
+	"lostBlocks\"&\n" +
+	"\fEscrowsQuery\x12\x16\n" +
+	"\x06payers\x18\x01 \x03(\x04R\x06payers\"\x13\n" +
 	"\x11RulesVersionQuery\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
@@ -1884,61 +1959,63 @@ func file_query_proto_rawDescGZIP() []byte {
 }
 
 var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_query_proto_goTypes = []any{
 	(EvidenceRefusal)(0),      // 0: pollard.wire.EvidenceRefusal
 	(*ShardQuery)(nil),        // 1: pollard.wire.ShardQuery
 	(*ShardAnswer)(nil),       // 2: pollard.wire.ShardAnswer
-	(*RulesVersionQuery)(nil), // 3: pollard.wire.RulesVersionQuery
-	(*AccountsQuery)(nil),     // 4: pollard.wire.AccountsQuery
-	(*AccountRangeQuery)(nil), // 5: pollard.wire.AccountRangeQuery
-	(*TotalsQuery)(nil),       // 6: pollard.wire.TotalsQuery
-	(*Total)(nil),             // 7: pollard.wire.Total
-	(*BodiesQuery)(nil),       // 8: pollard.wire.BodiesQuery
-	(*StatementQuery)(nil),    // 9: pollard.wire.StatementQuery
-	(*StatementCursor)(nil),   // 10: pollard.wire.StatementCursor
-	(*StatementPage)(nil),     // 11: pollard.wire.StatementPage
-	(*StatementEntry)(nil),    // 12: pollard.wire.StatementEntry
-	(*OperationQuery)(nil),    // 13: pollard.wire.OperationQuery
-	(*AccountPathQuery)(nil),  // 14: pollard.wire.AccountPathQuery
-	(*MerklePath)(nil),        // 15: pollard.wire.MerklePath
-	(*RecordedPayment)(nil),   // 16: pollard.wire.RecordedPayment
-	(*OperationsQuery)(nil),   // 17: pollard.wire.OperationsQuery
-	(*RefundsQuery)(nil),      // 18: pollard.wire.RefundsQuery
-	(*HoldsQuery)(nil),        // 19: pollard.wire.HoldsQuery
-	(*HoldsPage)(nil),         // 20: pollard.wire.HoldsPage
-	(*OpenHold)(nil),          // 21: pollard.wire.OpenHold
+	(*EscrowsQuery)(nil),      // 3: pollard.wire.EscrowsQuery
+	(*RulesVersionQuery)(nil), // 4: pollard.wire.RulesVersionQuery
+	(*AccountsQuery)(nil),     // 5: pollard.wire.AccountsQuery
+	(*AccountRangeQuery)(nil), // 6: pollard.wire.AccountRangeQuery
+	(*TotalsQuery)(nil),       // 7: pollard.wire.TotalsQuery
+	(*Total)(nil),             // 8: pollard.wire.Total
+	(*BodiesQuery)(nil),       // 9: pollard.wire.BodiesQuery
+	(*StatementQuery)(nil),    // 10: pollard.wire.StatementQuery
+	(*StatementCursor)(nil),   // 11: pollard.wire.StatementCursor
+	(*StatementPage)(nil),     // 12: pollard.wire.StatementPage
+	(*StatementEntry)(nil),    // 13: pollard.wire.StatementEntry
+	(*OperationQuery)(nil),    // 14: pollard.wire.OperationQuery
+	(*AccountPathQuery)(nil),  // 15: pollard.wire.AccountPathQuery
+	(*MerklePath)(nil),        // 16: pollard.wire.MerklePath
+	(*RecordedPayment)(nil),   // 17: pollard.wire.RecordedPayment
+	(*OperationsQuery)(nil),   // 18: pollard.wire.OperationsQuery
+	(*RefundsQuery)(nil),      // 19: pollard.wire.RefundsQuery
+	(*HoldsQuery)(nil),        // 20: pollard.wire.HoldsQuery
+	(*HoldsPage)(nil),         // 21: pollard.wire.HoldsPage
+	(*OpenHold)(nil),          // 22: pollard.wire.OpenHold
 }
 var file_query_proto_depIdxs = []int32{
-	4,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
-	5,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
-	8,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
-	9,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
-	13, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
-	14, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
-	13, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
-	17, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
-	18, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
-	19, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
-	6,  // 10: pollard.wire.ShardQuery.totals:type_name -> pollard.wire.TotalsQuery
-	3,  // 11: pollard.wire.ShardQuery.rules_version:type_name -> pollard.wire.RulesVersionQuery
-	11, // 12: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
-	15, // 13: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
-	16, // 14: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
-	20, // 15: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
-	7,  // 16: pollard.wire.ShardAnswer.totals:type_name -> pollard.wire.Total
-	0,  // 17: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
-	10, // 18: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
-	12, // 19: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
-	10, // 20: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
-	13, // 21: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
-	13, // 22: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
-	21, // 23: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
+	6,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
+	9,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
+	10, // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
+	14, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
+	15, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
+	14, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
+	18, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
+	19, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
+	20, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
+	7,  // 10: pollard.wire.ShardQuery.totals:type_name -> pollard.wire.TotalsQuery
+	4,  // 11: pollard.wire.ShardQuery.rules_version:type_name -> pollard.wire.RulesVersionQuery
+	3,  // 12: pollard.wire.ShardQuery.escrows:type_name -> pollard.wire.EscrowsQuery
+	12, // 13: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
+	16, // 14: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
+	17, // 15: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
+	21, // 16: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
+	8,  // 17: pollard.wire.ShardAnswer.totals:type_name -> pollard.wire.Total
+	0,  // 18: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
+	11, // 19: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
+	13, // 20: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
+	11, // 21: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
+	14, // 22: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
+	14, // 23: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
+	22, // 24: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1959,16 +2036,17 @@ func file_query_proto_init() {
 		(*ShardQuery_Holds)(nil),
 		(*ShardQuery_Totals)(nil),
 		(*ShardQuery_RulesVersion)(nil),
+		(*ShardQuery_Escrows)(nil),
 	}
-	file_query_proto_msgTypes[5].OneofWrappers = []any{}
-	file_query_proto_msgTypes[20].OneofWrappers = []any{}
+	file_query_proto_msgTypes[6].OneofWrappers = []any{}
+	file_query_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

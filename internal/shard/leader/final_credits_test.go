@@ -9,7 +9,7 @@ import (
 
 const (
 	limitedAccount block.AccountID = 2
-	limitedCode                    = 1
+	limitedCode    uint16          = 1
 )
 
 func (f *fixture) newLimitChange(kind block.LimitKind, limit block.Limit) block.Operation {

@@ -99,6 +99,8 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		answer.Holds, err = r.listHolds(query.Holds)
 	case *wire.ShardQuery_RulesVersion:
 		answer.RulesVersion, err = r.getRulesVersion()
+	case *wire.ShardQuery_Escrows:
+		answer.EscrowPayers, err = r.listEscrowPayers(query.Escrows.GetPayers())
 	default:
 		err = fmt.Errorf("query type %T is unknown", query)
 	}

@@ -192,7 +192,7 @@ func classifyQuery(request *wire.ShardQuery) readClass {
 	switch request.GetQuery().(type) {
 	case *wire.ShardQuery_Accounts:
 		return readClass{workpool.ClassPoint, workpool.ClassColdHistory, pointReadTimeout, historyReadTimeout}
-	case *wire.ShardQuery_AccountRange, *wire.ShardQuery_Totals, *wire.ShardQuery_AccountPath:
+	case *wire.ShardQuery_AccountRange, *wire.ShardQuery_Totals, *wire.ShardQuery_AccountPath, *wire.ShardQuery_Escrows:
 		return stateReads
 	}
 	return historyReads

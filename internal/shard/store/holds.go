@@ -24,6 +24,14 @@ func (s *Store) ListOpenHolds(payer block.AccountID, firstSlot uint64, limit int
 	return holds[:min(limit, len(holds))], err
 }
 
+// VisitEscrowPayers calls visit with the payer of each escrow that stays open in the newest state during the call.
+func (s *Store) VisitEscrowPayers(visit func(block.AccountID)) (err error) {
+	for slot := uint64(1); slot != 0 && err == nil; {
+		err = s.readState(0, func(state *state.State) { slot = state.VisitEscrowPayers(slot, scanChunkHolds, visit) })
+	}
+	return err
+}
+
 // FindOperation returns the operation with the identity key, or nil if none is committed.
 func (s *Store) FindOperation(key block.Key) (operation *block.Operation, _ error) {
 	err := s.FindRecords([]block.Key{key}, func(_ int, record Record) {
