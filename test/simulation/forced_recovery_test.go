@@ -136,14 +136,23 @@ func (s *simulation) recoverAcceptingLoss(lost ...*machine) {
 	if refusal == nil {
 		return
 	}
-	_, advice, _ := strings.Cut(refusal.Error(), "--discard-above ")
-	height, err := strconv.ParseUint(advice, 10, 64)
-	if err != nil {
+	height := parseDiscardAdvice(refusal)
+	if height == nil {
 		s.failf("the recovery is refused: %v", refusal)
 	}
-	s.recoveryFlags = &pollardv1.RecoverClusterRequest{DiscardAbove: &height}
+	s.recoveryFlags = &pollardv1.RecoverClusterRequest{DiscardAbove: height}
 	s.recoverCluster(lost...)
 	s.recoveryFlags = nil
+}
+
+// parseDiscardAdvice returns the value of --discard-above that refusal names, or nil.
+func parseDiscardAdvice(refusal error) *uint64 {
+	_, advice, _ := strings.Cut(fmt.Sprint(refusal), "--discard-above ")
+	height, err := strconv.ParseUint(advice, 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &height
 }
 
 // requireRefusal also requires that no process has retired another.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,10 +57,12 @@ func (s *simulation) stallUpload() (undo func()) {
 	return undo
 }
 
-// runDiscarding runs `pollard cluster recover --discard-lost-blocks` until it has succeeded or is refused.
+// runDiscarding runs `pollard cluster recover --discard-lost-blocks` until it has succeeded or is refused. It adds the --discard-above
+// that a refusal names.
 func (o operator) runDiscarding(lost *[]*machine) (response *pollardv1.RecoverClusterResponse, refusal error) {
+	var discardAbove *uint64
 	o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
-		request := &pollardv1.RecoverClusterRequest{DiscardLostBlocks: true}
+		request := &pollardv1.RecoverClusterRequest{DiscardLostBlocks: true, DiscardAbove: discardAbove}
 		for _, m := range *lost {
 			request.Lost = append(request.Lost, m.name)
 			if m.role == wire.RoleNode && m.node == backend.node {
@@ -69,6 +72,7 @@ func (o operator) runDiscarding(lost *[]*machine) (response *pollardv1.RecoverCl
 		service, host := backend.newRecoveryService(), o.nodes[slices.IndexFunc(o.nodes, func(m *machine) bool { return m.node == backend.node })]
 		service.Recovery.OpenLocation = func(string) (objectstore.Store, error) { return o.connectLocation(host, backend.process), nil }
 		response, err = service.RecoverCluster(ctx, request)
+		discardAbove = cmp.Or(parseDiscardAdvice(err), discardAbove)
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.Contains(err.Error(), substitution.ErrRefused.Error()) {
 			refusal = err
 			return nil
