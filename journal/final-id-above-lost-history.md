@@ -13,4 +13,4 @@ Any other result fails as before. The payout of an escrow and a recovered operat
 
 **Cost.** None without a lost span. A batch with an undecidable ID now reads its other records before it fails.
 
-**Tests.** `TestEarlyIDWhoseOperationIsAboveLostHistoryKeepsItsRecords` and `TestOnlyACheckedOperationShowsThatItsKeyHasLostNothing`.
+**Tests.** `TestEarlyIDWhoseOperationIsAboveLostHistoryKeepsItsRecords` and `TestOnlyACheckedOperationShowsThatItsKeyHasLostNothing`. The load tests now require every receipt above the archived height, whatever its ID.

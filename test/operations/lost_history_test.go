@@ -56,9 +56,9 @@ func startExpiringLedger(t *testing.T, directory string) (l *loadedLedger, expir
 	return l, expired
 }
 
-// requireDecidedOutcomes requires each payment's receipt from a lookup and a resend. One whose ID is not dated after lossTime may be
+// requireDecidedOutcomes requires each payment's receipt from a lookup and a resend. One that was ordered up to archivedHeight may be
 // unknown and refused instead. It returns the number of those. No resend may pay, so the balances must be those of the receipts.
-func (l *loadedLedger) requireDecidedOutcomes(t *testing.T, lossTime time.Time) (unknownCount int) {
+func (l *loadedLedger) requireDecidedOutcomes(t *testing.T, archivedHeight uint64) (unknownCount int) {
 	t.Helper()
 	// The SDK would repeat each refusal, so these are single attempts.
 	call := func(method string, request, response proto.Message) {
@@ -104,8 +104,8 @@ func (l *loadedLedger) requireDecidedOutcomes(t *testing.T, lossTime time.Time) 
 		call("CreateTransfers", resend, resends)
 		resendUnknown(resend.GetTransfers(), resends.GetReceipts())
 		for index, payment := range payments {
-			id, found, resent := payment.Receipt.ID, lookups.GetReceipts()[index], resends.GetReceipts()[index]
-			mayBeLost := id.Version() != 7 || !time.Unix(id.Time().UnixTime()).After(lossTime)
+			found, resent := lookups.GetReceipts()[index], resends.GetReceipts()[index]
+			mayBeLost := payment.Receipt.Height <= archivedHeight
 			switch {
 			case resent.GetStatus() != pollardv1.Status_STATUS_REFUSED && resent.GetHeight() != payment.Receipt.Height:
 				t.Fatalf("the resend of %s gives %v, expected its receipt or a refusal", payment.Receipt, resent)
@@ -142,6 +142,14 @@ func (l *loadedLedger) requireHistoryAbove(t *testing.T, directory string, lost 
 	}
 }
 
+func (l *loadedLedger) getArchivedHeight(t *testing.T) uint64 {
+	t.Helper()
+	// A node that reports the long retention has seen the last expiry.
+	return waitForStatus(t, l.Cluster, func(status *pollardv1.GetStatusResponse) bool {
+		return status.GetHistory().GetLocalRetention().AsDuration() == time.Hour
+	}).GetArchivedHeight()
+}
+
 func (l *loadedLedger) finishLoad(t *testing.T) {
 	t.Helper()
 	l.ordered = append(l.ordered, l.load.Finish(t)...)
@@ -158,7 +166,7 @@ func TestNewLocationStartsAboveLostHistoryUnderLoad(t *testing.T) {
 	t.Parallel()
 	old, next := filepath.Join(t.TempDir(), "old"), t.TempDir()
 	l, expired := startExpiringLedger(t, old)
-	lossTime := time.Now()
+	archivedHeight := l.getArchivedHeight(t)
 	l.RunCommand(t, "cluster", "set-history", "--location", next, "--discard-lost-history").RequireFailure(t, "its history is not lost")
 	harness.RequireNoError(t, os.Rename(old, old+".lost"))
 	harness.RequireNoError(t, os.WriteFile(old, nil, 0o600))
@@ -178,7 +186,7 @@ func TestNewLocationStartsAboveLostHistoryUnderLoad(t *testing.T) {
 
 	check := func() {
 		t.Helper()
-		if count := l.requireDecidedOutcomes(t, lossTime); count < len(expired) {
+		if count := l.requireDecidedOutcomes(t, archivedHeight); count < len(expired) {
 			t.Fatalf("%d lookups are unknown, expected at least %d", count, len(expired))
 		}
 		l.requireHistoryAbove(t, next, lost[0])
@@ -214,7 +222,7 @@ func TestRepairPassesALostChunkUnderLoad(t *testing.T) {
 	t.Parallel()
 	directory, saved := t.TempDir(), filepath.Join(t.TempDir(), "chunk")
 	l, expired := startExpiringLedger(t, directory)
-	lossTime := time.Now()
+	archivedHeight := l.getArchivedHeight(t)
 	objects, err := objectstore.Open(directory, 0)
 	harness.RequireNoError(t, err)
 	head, err := location.Open(t.Context(), objects)
@@ -244,7 +252,7 @@ func TestRepairPassesALostChunkUnderLoad(t *testing.T) {
 	l.finishLoad(t)
 	lost := l.waitForLostRanges(t)
 	// With every table gone, the index is lost from that chunk up to the blocks that the replicas hold.
-	l.requireDecidedOutcomes(t, lossTime)
+	l.requireDecidedOutcomes(t, archivedHeight)
 	l.RunCommand(t, "watch", fmt.Sprint("--from-height=", lostChunk.Last+1), "--count=5").RequireSuccess(t)
 	l.RunCommand(t, "audit", "--archive", directory).RequireSuccess(t)
 	if len(lost) != 1 || lost[0].GetFirstHeight() != uint64(lostChunk.First) || lost[0].GetLastHeight() != uint64(lostChunk.Last) {
