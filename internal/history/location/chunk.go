@@ -84,12 +84,16 @@ func (h *Head) ReadChunk(ctx context.Context, chunk Span) ([]*pollardv1.RawBlock
 
 // writeChunk stores blocks, and completes chunk, which has their heights.
 func writeChunk(ctx context.Context, objects objectstore.Store, chunk *Span, blocks []*pollardv1.RawBlock) error {
+	return writeChunkWithPrefix(ctx, objects, formatHeightPrefix("blocks", uint64(chunk.First)), chunk, blocks)
+}
+
+func writeChunkWithPrefix(ctx context.Context, objects objectstore.Store, prefix string, chunk *Span, blocks []*pollardv1.RawBlock) error {
 	data, err := encodeChunk(blocks)
 	if err != nil {
 		return err
 	}
 	chunk.Size, chunk.TableChecksum = len(data), chunk.getTableChecksum(data)
-	chunk.Name, err = writeObject(ctx, objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
+	chunk.Name, err = writeObject(ctx, objects, prefix, data)
 	return err
 }
 

@@ -21,7 +21,7 @@
 //
 // The last manifest of the last generation describes the location: its height, newest chunks and pages, lost ranges,
 // discarded blocks, snapshot, owner with its API addresses, seal and restores. Only old manifests are ever deleted, all but
-// about 100,000, and other files are ignored. A failed read never counts as damage.
+// about 100,000, and other files are ignored. A failed read never counts as a loss.
 //
 // If a node without the table of imported references wrote the genesis, any node that has the table adds it, and so does
 // the next `pollard backup` that reaches one (references.go).

@@ -1,6 +1,7 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,8 @@ type Repair struct {
 	chunks  heightLister
 	// isPageIntact has the pages that have been read back.
 	isPageIntact map[string]bool
+	// ioErr is the first I/O error during the current call of recoverSpan. See repair_unreadable.go.
+	ioErr error
 	// isChanged means that stored lists an object that Head does not, or the reverse.
 	isChanged bool
 }
@@ -128,7 +131,9 @@ func (r *Repair) addSpans(ctx context.Context, spans []Span) error {
 			err := reads[index].err
 			switch {
 			case errors.Is(err, ErrDamaged):
-				err = r.recoverSpan(ctx, span)
+				err = r.recoverSpan(ctx, span, nil)
+			case isIOError(err):
+				err = r.recoverSpan(ctx, span, err)
 			case err != nil:
 			case span.Level > 0:
 				err = r.addSpans(ctx, pages[index])
@@ -145,7 +150,10 @@ func (r *Repair) addSpans(ctx context.Context, spans []Span) error {
 }
 
 // recoverSpan adds the heights of a span that is damaged or lost: from other chunks, or else from the source, or else as lost.
-func (r *Repair) recoverSpan(ctx context.Context, span Span) error {
+// ioErr is nil unless the span's read has failed with an I/O error.
+func (r *Repair) recoverSpan(ctx context.Context, span Span, ioErr error) error {
+	r.ioErr = ioErr
+	defer func() { r.ioErr = nil }()
 	earlier, err := r.chunks.listObjects(ctx, span.First-min(span.First, earlierChunkHeights), span.First-1)
 	if err != nil {
 		return err
@@ -161,7 +169,9 @@ func (r *Repair) recoverSpan(ctx context.Context, span Span) error {
 			break
 		}
 		chunk, blocks, last, err := readUnlistedChunk(ctx, r.objects, object)
-		if err != nil && !errors.Is(err, ErrDamaged) {
+		if isIOError(err) {
+			r.ioErr = cmp.Or(r.ioErr, err)
+		} else if err != nil && !errors.Is(err, ErrDamaged) {
 			return err
 		}
 		if err != nil || chunk.Last <= r.tip.height || !r.isOfOwnHistory(&last) {
@@ -256,7 +266,7 @@ func (r *Repair) addChunk(ctx context.Context, chunk Span, blocks []*pollardv1.R
 	}
 	if chunk.Name == "" || len(blocks) != chunk.countBlocks() {
 		chunk = Span{First: first, Last: checked.tip.height}
-		if err := writeChunk(ctx, r.objects, &chunk, blocks); err != nil {
+		if err := r.writeReadableChunk(ctx, &chunk, blocks); err != nil {
 			return err
 		}
 		if _, err := readObject(ctx, r.objects, chunk.Name); err != nil {
@@ -313,6 +323,9 @@ func (r *Repair) copyBlocks(ctx context.Context, last block.Height) error {
 func (r *Repair) addLostRange(ctx context.Context, last block.Height, damaged Span) (err error) {
 	if last <= r.tip.height {
 		return nil
+	}
+	if err := r.refuseLossAfterIOError(r.tip.height+1, last); err != nil {
+		return err
 	}
 	// The time of last may be unknown. That of the previous height keeps the times ascending: see Reader.FindHeight.
 	lost := Span{First: r.tip.height + 1, Last: last, LastTime: r.GetLastTime(), IsLost: true}
