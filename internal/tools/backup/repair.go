@@ -106,6 +106,9 @@ func (r *run) commitRepair(ctx context.Context, repair *location.Repair) (*locat
 	if err != nil {
 		return nil, err
 	}
+	if height := block.Height(r.settings.GetArchivedHeight()); r.settings.GetHistory() != nil && !r.isHistoryLocation() && height <= repair.Height {
+		replacer.minHeight = height
+	}
 	for range maxConflicts {
 		replacement, err := replacer.replaceSnapshots(ctx)
 		if err != nil {

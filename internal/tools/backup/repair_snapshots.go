@@ -27,6 +27,8 @@ type snapshotReplacer struct {
 	// damage is the reason for a replacement, or nil. base is the snapshot that the replacement continues, and may be nil.
 	damage error
 	base   *wire.HistorySnapshot
+	// minHeight, if not 0, is the cluster's archived height. Only a location with a snapshot from there on can become the cluster's.
+	minHeight block.Height
 	// replacement is the result of the previous pass, or nil.
 	replacement *wire.HistorySnapshot
 }
@@ -61,7 +63,7 @@ func (r *snapshotReplacer) replaceSnapshots(ctx context.Context) (*wire.HistoryS
 		return nil, err
 	}
 	if r.damage == nil {
-		if r.damage, err = r.findDamage(ctx, lineage, missingErr); r.damage == nil || err != nil {
+		if r.damage, err = r.findReplacementCause(ctx, lineage, missingErr); r.damage == nil || err != nil {
 			return nil, err
 		}
 	}
@@ -73,7 +75,7 @@ func (r *snapshotReplacer) replaceSnapshots(ctx context.Context) (*wire.HistoryS
 	// Equal blocks usually export to equal objects, which then have taken the place of the damaged ones.
 	if r.replacement == nil && !errors.Is(r.damage, errObsoleteLoss) {
 		base := r.base
-		if damage, err := r.findDamage(ctx, lineage, missingErr); damage == nil || err != nil {
+		if damage, err := r.findReplacementCause(ctx, lineage, missingErr); damage == nil || err != nil {
 			r.damage = nil
 			return nil, err
 		}
@@ -87,6 +89,17 @@ func (r *snapshotReplacer) replaceSnapshots(ctx context.Context) (*wire.HistoryS
 	}
 	r.replacement = next
 	return next, nil
+}
+
+// findReplacementCause is findDamage, and also counts the lack of a snapshot from minHeight on.
+func (r *snapshotReplacer) findReplacementCause(ctx context.Context, lineage []*wire.HistorySnapshot, missingErr error) (cause, _ error) {
+	if damage, err := r.findDamage(ctx, lineage, missingErr); damage != nil || err != nil {
+		return damage, err
+	}
+	if r.minHeight > 0 && (len(lineage) == 0 || block.Height(lineage[0].GetHeight()) < r.minHeight) {
+		return fmt.Errorf("no snapshot reaches the cluster's archived height %d", r.minHeight), nil
+	}
+	return nil, nil
 }
 
 // readLineage returns the head's snapshots, newest first. missingErr is set if a damaged object hides the earlier ones. It writes
@@ -234,7 +247,7 @@ func (r *snapshotReplacer) chooseTarget(ctx context.Context, newest *wire.Histor
 // replaceShards returns a snapshot after base, without its name. It takes the spans of previous, which may be nil, as they are.
 func (r *snapshotReplacer) replaceShards(ctx context.Context, lineage []*wire.HistorySnapshot, isLineageWhole bool, previous *wire.HistorySnapshot) (*wire.HistorySnapshot, error) {
 	var newest *wire.HistorySnapshot
-	if isLineageWhole && len(lineage) > 0 {
+	if isLineageWhole && len(lineage) > 0 && block.Height(lineage[0].GetHeight()) >= r.minHeight {
 		newest = lineage[0]
 	}
 	next, numbers, err := r.chooseTarget(ctx, newest)

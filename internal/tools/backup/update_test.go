@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -46,5 +47,24 @@ func TestUpdateRepairsASnapshotThatAppearsAfterItsRepair(t *testing.T) {
 	_, repaired, err := Update(t.Context(), options, UpdateSteps{ShouldRepair: true, ShouldVerify: true})
 	if err != nil || !repaired.IsChanged {
 		t.Fatalf("Update returned %+v and the error %v, expected a replaced snapshot", repaired, err)
+	}
+}
+
+func TestRepairGivesABackupTheSnapshotThatAMoveNeeds(t *testing.T) {
+	cluster, objects := newFakeCluster(t, 1, 0), objectstoretest.New("memory")
+	cluster.history = &pollardv1.HistorySettings{Location: "lost"}
+	for _, step := range []struct{ archivedHeight, expectedHeight uint64 }{{0, 0}, {5, 20}, {20, 20}, {21, 40}} {
+		cluster.Extend(10)
+		cluster.archived = &pollardv1.SetArchiveRequest{Height: step.archivedHeight}
+		requireNoError(t, cluster.writeBackup(t, objects))
+		result, _, err := Update(t.Context(), cluster.newOptions(objects), UpdateSteps{ShouldRepair: true, ShouldVerify: true})
+		requireNoError(t, err)
+		var snapshot *wire.HistorySnapshot
+		if result.Snapshot != "" {
+			snapshot, err = result.ReadSnapshot(t.Context(), result.Snapshot)
+		}
+		if err != nil || snapshot.GetHeight() != step.expectedHeight || location.IsIncomplete(snapshot) {
+			t.Fatalf("archived height %d gives the snapshot %v and the error %v, expected a complete one of height %d", step.archivedHeight, snapshot, err, step.expectedHeight)
+		}
 	}
 }
