@@ -344,6 +344,9 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [After lost history, a shard with empty disks was never rebuilt](rebuild-stops-at-lost-history.md)
 - [`backup --repair --verify` failed on a snapshot that was being written](repair-misses-a-snapshot-in-progress.md)
 - [A payment that was final above lost history had no outcome](final-id-above-lost-history.md)
+- [`set-history` moved to a copy that lacked expired chunks](move-to-an-incomplete-copy.md)
+- [`backup --repair` stopped at a chunk with a bad sector](repair-stops-at-a-bad-sector.md)
+- [A complete backup could not replace a lost location](backup-cannot-replace-a-location.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md) **(open)**
 - [A replica's rebuild needed space for all expired history](rebuild-keeps-expired-history.md)
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)

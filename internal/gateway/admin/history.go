@@ -45,7 +45,10 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	head, err := s.prepareLocation(ctx, target, request)
+	var move locationMove
+	if move.head, err = s.prepareLocation(ctx, target, request); err == nil && target != currentLocation {
+		err = move.prepare(ctx, view.Config)
+	}
 	switch {
 	case connect.CodeOf(err) == connect.CodeAborted, connect.CodeOf(err) == connect.CodeUnavailable && request.GetDiscardLostHistory():
 		return nil, err
@@ -64,7 +67,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		response.Settings = &pollardv1.HistorySettings{Location: target, LocalRetention: cmp.Or(retention, durationpb.New(currentRetention))}
 		err := checkNotReplaced(config)
 		if err == nil {
-			err = continueHistory(ctx, config, head)
+			err = move.apply(ctx, config)
 		}
 		if err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
@@ -199,6 +202,7 @@ func continueHistory(ctx context.Context, config *wire.Config, head *location.He
 	}
 	if chain.GetColdHeight(config) > 0 || uint64(head.Height) < config.GetArchivedHeight() {
 		return fmt.Errorf("%w: the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first. "+
+			"If it has those blocks already, as a backup may, give it a snapshot with 'pollard backup --repair', without --without-cluster. "+
 			"If they are lost for good, pass --discard-lost-history with an empty location",
 			errExpiredHistoryMissing, config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
 	}

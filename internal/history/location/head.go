@@ -247,7 +247,10 @@ func (r *chunkRead) yieldBlocks(ctx context.Context, first, last block.Height, y
 
 // CheckPresence returns an error unless every object that a replay from genesis needs exists, is not empty and
 // has the recorded size, if there is one. It reads no chunk, and passes the lost ranges.
-func (h *Head) CheckPresence(ctx context.Context) error {
+func (h *Head) CheckPresence(ctx context.Context) error { return h.CheckPresenceAbove(ctx, 0) }
+
+// CheckPresenceAbove is CheckPresence without the chunks that end at or below height.
+func (h *Head) CheckPresenceAbove(ctx context.Context, height block.Height) error {
 	var listedDirectory string
 	var children objectstore.Listing
 	checkObject := func(name string, expectedSize int) (err error) {
@@ -276,7 +279,7 @@ func (h *Head) CheckPresence(ctx context.Context) error {
 			return err
 		}
 	}
-	for chunk, err := range h.ListChunks(ctx, 1, h.Height) {
+	for chunk, err := range h.ListChunks(ctx, height+1, h.Height) {
 		if err == nil && !chunk.IsLost {
 			err = checkObject(chunk.Name, chunk.Size)
 		}
