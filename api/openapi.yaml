@@ -2598,8 +2598,8 @@ components:
           type: string
         retryAfterMs:
           description: |-
-            Positive exactly for a temporary refusal: the delay after which to resend the same request. For a request with the
-             header "Pollard-Replay: possible", such a receipt has STATUS_UNKNOWN.
+            Positive exactly for a temporary refusal: the delay after which to resend the same request. For a request without the
+             header "Pollard-Replay: never", such a receipt has STATUS_UNKNOWN.
           title: retry_after_ms
           type: integer
         shard:

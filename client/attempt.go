@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -163,9 +161,44 @@ func (state *operationState) updateTentativeBlock(message *pollardv1.Receipt) {
 	}
 }
 
-// handleError resends the operations that the attempt left without a last receipt.
+// convertRefusal returns the receipt of each unanswered operation of a call that a node has failed with err, or nil if those may
+// have had an effect.
+func convertRefusal(err error, isStream bool) *pollardv1.Receipt {
+	switch refusal, isTemporary := rpc.FindRefusal(err, isStream); {
+	case refusal == nil:
+		return nil
+	case isTemporary:
+		return &pollardv1.Receipt{Status: StatusRefused, Reason: reasonOverloaded, Message: refusal.Message(), RetryAfterMs: overloadRetryAfterMs}
+	default:
+		return &pollardv1.Receipt{Status: StatusRefused, Reason: refusal.Code().String(), Message: refusal.Message()}
+	}
+}
+
+// applyCallRefusal gives refusal, the result of convertRefusal for err, to each operation that has no last receipt of the attempt.
+func (a *attempt) applyCallRefusal(refusal *pollardv1.Receipt, err error) {
+	s := a.submission
+	if !s.lockIfOpen() {
+		return
+	}
+	defer s.unlock()
+	if refusal.RetryAfterMs == 0 {
+		s.err = err
+	}
+	for position, index := range a.indexes {
+		if index != answeredIndex && (s.receipts[index].Status == StatusAccepted || s.receipts[index].Status == StatusRejectionPending) {
+			s.states[index].inDoubt = true
+		}
+		a.applyReceipt(position, refusal, true)
+	}
+}
+
+// handleError resends the operations that the attempt left without a last receipt, unless err is permanent.
 func (a *attempt) handleError(err error) {
 	s := a.submission
+	if refusal := convertRefusal(err, s.buildRequest == nil); refusal != nil {
+		a.applyCallRefusal(refusal, err)
+		return
+	}
 	if nodepool.IsPermanent(err) {
 		s.abort(err)
 		return
@@ -226,14 +259,11 @@ func (a *attempt) sendUnary() {
 		receipts = response.GetReceipts()
 		return checkResponseLength(len(receipts), len(a.indexes))
 	})
-	// A node that is at a limit fails the call before it decodes it.
-	if refusal, isRPCError := errors.AsType[*connect.Error](err); isRPCError && refusal.Code() == connect.CodeResourceExhausted && refusal.IsRemote() {
-		receipts, err = slices.Repeat([]*pollardv1.Receipt{{
-			Status: StatusRefused, Reason: reasonOverloaded, Message: refusal.Message(), RetryAfterMs: overloadRetryAfterMs,
-		}}, len(a.indexes)), nil
-	}
 	if err != nil {
-		s.client.pool.ReportFailure(a.target.Node)
+		// A node that is at a limit is not faulty.
+		if _, isTemporary := rpc.FindRefusal(err, false); !isTemporary {
+			s.client.pool.ReportFailure(a.target.Node)
+		}
 		a.handleError(err)
 	} else if s.lockIfOpen() {
 		defer s.unlock()

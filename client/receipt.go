@@ -176,6 +176,10 @@ func (e *ReceiptError) Error() string {
 	switch {
 	case e.Receipt.IsOrdered() || e.Receipt.Reason == reasonInvalid:
 		return e.Receipt.String()
+	case e.Receipt.Reason == reasonBatchTooLarge:
+		return e.Receipt.String() + "; nothing was sent: split the batch"
+	case e.Receipt.Status == StatusRefused && e.Receipt.RetryAfter == 0:
+		return e.Receipt.String() + "; this call had no effect, but an earlier one with this id may have"
 	case e.Receipt.Status == StatusRefused:
 		// A node can refuse before the shard's leader has looked for the ID.
 		return e.Receipt.String() + "; an earlier submission of this id may have taken effect: resend the same id, or look it up"

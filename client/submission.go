@@ -99,8 +99,8 @@ type operationState struct {
 var updatesPool = sync.Pool{New: func() any { return new([]Update) }}
 
 // Wait returns one receipt for each operation, in order, also with an error. The error says why some
-// outcomes are still open, as after a timeout, a cancellation or a refused token, or that the batch was too large to
-// send. Other refusals and rejections are not errors, so check each status.
+// outcomes are still open, as after a timeout or a cancellation, or why the whole call was refused, as for its token, its
+// size or a seal. Other refusals and rejections are not errors, so check each status.
 func (s *Submission) Wait() ([]Receipt, error) {
 	s.done.Wait()
 	return s.receipts, s.err
@@ -242,9 +242,14 @@ func (s *Submission) scheduleResend(index int32, delay time.Duration) {
 
 // dispatch sends the queued operations, in one attempt for each node.
 func (s *Submission) dispatch() {
+	if err := s.getError(); err != nil {
+		s.abort(err) // A resend could overtake an operation whose call a node has refused.
+		return
+	}
 	s.confirmTentative()
 	routes, err := s.client.pool.GetRoutes(s.startedAt)
 	if err != nil && !errors.Is(err, nodepool.ErrNoNode) {
+		s.refuseQueued(err)
 		s.abort(err)
 		return
 	}
@@ -253,6 +258,28 @@ func (s *Submission) dispatch() {
 			go attempt.sendUnary()
 		} else {
 			s.client.enqueueAttempt(attempt)
+		}
+	}
+}
+
+func (s *Submission) getError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// refuseQueued ends the operations that wait for an attempt, if routingError is a node's permanent refusal, as of the token.
+func (s *Submission) refuseQueued(routingError error) {
+	refusal := convertRefusal(routingError, false)
+	if refusal == nil || refusal.RetryAfterMs > 0 || !s.lockIfOpen() {
+		return
+	}
+	defer s.unlock()
+	s.err = routingError
+	for _, index := range s.resendIndexes {
+		// The resend of a linked group may be in transit.
+		if !s.states[index].ended && (!s.hasLinks || s.resendCount == 0) {
+			s.applyRefusal(index, refusal)
 		}
 	}
 }

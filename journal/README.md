@@ -192,6 +192,8 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A rate-limited resend overtook accepted transfers that a failover had dropped](rate-limited-resend-overtakes.md)
 - [A read showed a closure that a leader could still miss](read-shows-unconfirmed-closure.md)
 - [A stale leader reported an ended ID as accepted](ended-id-reported-pending.md)
+- [A replayed payment was told that it had no effect](replay-told-of-no-effect.md)
+- [The Go SDK advised the resend of a refused or unsent call](sdk-advises-resend-of-refused-call.md)
 - [A rejection showed a closure that a leader had not seen](rejection-shows-unconfirmed-closure.md)
 - [A node with a stale view refused permanently](stale-node-refuses-permanently.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)

@@ -8,15 +8,17 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // callContext is the context.Context of a call in the pipeline. It is part of the call's record, so the handlers of both
 // transports use the same functions, and yet a call that never waits on Done has no channel and no timer.
 type callContext struct {
 	admission admission.Call
-	// caller and deadline are set before the first handler runs. deadline may be zero.
-	caller   *auth.Caller
-	deadline time.Time
+	// caller, deadline and mayBeReplay are set before the first handler runs. deadline may be zero.
+	caller      *auth.Caller
+	deadline    time.Time
+	mayBeReplay bool
 
 	isCanceled atomic.Bool
 	// standard is created by the first Done, and decides from then on. mutex orders that against cancel.
@@ -39,6 +41,8 @@ func (c *callContext) Value(key any) any {
 		return &c.admission
 	case auth.CallerKey:
 		return c.caller
+	case rpc.ReplayKey:
+		return c.mayBeReplay
 	}
 	// Through its own key, the context package finds the parent of a derived context without a goroutine.
 	if standard := c.standard.Load(); standard != nil {

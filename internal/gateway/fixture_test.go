@@ -28,6 +28,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/callserver/callservertest"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -301,6 +302,9 @@ func (f *fixture) dialGRPC(token string) *connect.Client {
 			return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
 				info, _ := connect.CallInfoForClientContext(ctx)
 				info.RequestHeader().Set("Authorization", "Bearer "+token)
+				if info.RequestHeader().Get(rpc.ReplayHeader) == "" {
+					info.RequestHeader().Set(rpc.ReplayHeader, rpc.ReplayNever)
+				}
 				return next(ctx, spec)
 			}
 		})
@@ -320,6 +324,7 @@ func (f *fixture) newRequest(t *testing.T, token, method, contentType string, bo
 	request, err := http.NewRequest(http.MethodPost, f.server.URL+"/pollard.v1.LedgerService/"+method, body)
 	requireNoError(t, err)
 	request.Header.Set("Content-Type", contentType)
+	request.Header.Set(rpc.ReplayHeader, rpc.ReplayNever)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}

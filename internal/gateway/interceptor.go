@@ -23,7 +23,7 @@ func (g *Gateway) interceptCall(next connect.ServerFunc) connect.ServerFunc {
 		info, _ := connect.CallInfoForServerContext(ctx)
 		guarded := &guardedStream{
 			ServerStream: stream, gateway: g, policy: g.policies[spec.Procedure], exchange: getExchange(ctx),
-			mayBeReplay: info.RequestHeader().Get(rpc.ReplayHeader) == rpc.ReplayPossible,
+			mayBeReplay: rpc.IsPossibleReplay(info.RequestHeader().Get(rpc.ReplayHeader)),
 		}
 		e := guarded.exchange
 		defer e.call.End()
@@ -49,7 +49,7 @@ func (g *Gateway) serveCall(ctx context.Context, header *connect.Header, spec co
 	if err := guarded.exchange.call.Admit(holder.GetAdmissionToken(), p.class, header.All()); err != nil {
 		return err
 	}
-	ctx = auth.WithCaller(ctx, holder)
+	ctx = context.WithValue(auth.WithCaller(ctx, holder), rpc.ReplayKey{}, guarded.mayBeReplay)
 	if !p.outlivesToken {
 		var release func()
 		ctx, release = holder.BindContext(ctx)

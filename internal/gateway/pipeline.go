@@ -135,8 +135,9 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 	}
 	c := &unaryCall{
 		pipeline: p, transport: call, policy: methodPolicy, protocol: request.Protocol, startTime: p.loop.Now(), announcedBytes: max(contentLength, 0),
-		mayBeReplay: request.Replay == rpc.ReplayPossible, openIndex: len(p.openCalls),
+		openIndex: len(p.openCalls),
 	}
+	c.mayBeReplay = rpc.IsPossibleReplay(request.Replay)
 	p.openCalls = append(p.openCalls, c)
 	g.admission.InitCall(&c.admission)
 	if request.Timeout > 0 {

@@ -191,8 +191,8 @@ func (s *pipelineSimulation) startCall() {
 	if s.DrawBool(0.5) {
 		header = append(header, callserver.Field{Name: "connect-timeout-ms", Value: strconv.Itoa(50 + s.Random.IntN(1000))})
 	}
-	if s.DrawBool(0.3) {
-		header = append(header, callserver.Field{Name: "pollard-replay", Value: rpc.ReplayPossible})
+	if !s.DrawBool(0.3) {
+		header = append(header, callserver.Field{Name: "pollard-replay", Value: rpc.ReplayNever})
 	}
 	c.request, _ = framing.ParseRequest(header, 2)
 	s.pipeline.startUnaryCall(c, s.fixture.gateway.policies["/pollard.v1.LedgerService/"+c.method], &c.request, -1)
@@ -258,7 +258,7 @@ func (s *pipelineSimulation) checkCall(c *simulatedCall) (outcomes []string) {
 		return nil
 	}
 	isPayment, isRevoked := c.method == "CreateTransfers", c.token == "transfer" && !s.revocationTime.IsZero()
-	isReplay := isPayment && c.request.Replay == rpc.ReplayPossible
+	isReplay := isPayment && c.request.Replay != rpc.ReplayNever
 	// A draining node passes no further request, and no longer watches the tokens of the submissions that it finishes.
 	isWatched := s.drainTime.IsZero() || s.drainTime.Sub(s.revocationTime) > maxEndDelay
 	deadline := c.startTime.Add(c.request.Timeout)
@@ -273,7 +273,7 @@ func (s *pipelineSimulation) checkCall(c *simulatedCall) (outcomes []string) {
 		fail("read after the revocation")
 	case answer.Code == "invalid_argument" && c.bodyTime.Before(s.drainTime) && isAfterFault(c.answerTime.Add(-maxEndDelay), s.drainTime):
 		fail("delayed during the drain")
-	case isReplay && answer.Code == "resource_exhausted":
+	case isReplay && (answer.Code == "resource_exhausted" || answer.Code == "unauthenticated" && isRevoked):
 		fail("a possible replay was refused")
 	case answer.Code == "" && len(answer.Receipts) != len(c.ids):
 		fail("wrong number of receipts")

@@ -76,6 +76,8 @@ type policy struct {
 	needsCurrentConfig bool
 	mayChangeConfig    bool
 	isStream           bool
+	// isReadOnly is also set for the reads in admission.ClassAdmin.
+	isReadOnly bool
 	// outlivesToken lets a token revoke itself: that call still has to wait for the other nodes.
 	outlivesToken bool
 	usesPipeline  bool
@@ -108,6 +110,7 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 	case strings.HasPrefix(service, "grpc.reflection."):
 		p.access = access{auth.AllScopes, admission.ClassFeed}
 	}
+	p.isReadOnly = p.class.IsRead() || strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "List")
 	if !p.isStream {
 		p.duration = g.metrics.durations.WithLabelValues(method)
 	}

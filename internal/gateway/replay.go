@@ -7,10 +7,13 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
-// A call with rpc.ReplayPossible must not be told that it had no effect. A temporary refusal does not look for the ID, and
-// another node may have executed the original call, or still may.
+// A possible replay must not be told that it had no effect unless that also holds for each earlier copy, which another node may
+// have executed, or still may. rpc.IsFalseForReplay decides that for an error. A temporary refusal does not look for the ID.
+
+const replayAdvice = "; an earlier copy of this request may have had an effect"
 
 // errOverloadedReplay is the result of hideRefusalError for admission.ErrOverload. As a constant, it is encoded once.
 var errOverloadedReplay = connect.NewError(connect.CodeUnavailable, admission.ErrOverload.Error())
@@ -18,18 +21,18 @@ var errOverloadedReplay = connect.NewError(connect.CodeUnavailable, admission.Er
 // hideRefusalError returns the error of a possible replay.
 func (p *policy) hideRefusalError(err error) error {
 	switch {
-	case p.class.IsRead() || connect.CodeOf(err) != connect.CodeResourceExhausted:
+	case p.isReadOnly || !rpc.IsFalseForReplay(err):
 		return err
 	case errors.Is(err, admission.ErrOverload):
 		return errOverloadedReplay
 	default:
-		return connect.NewError(connect.CodeUnavailable, err.Error())
+		return connect.NewError(connect.CodeUnavailable, err.Error()+replayAdvice)
 	}
 }
 
 // hideRefusals changes each temporary refusal in the response to a possible replay to STATUS_UNKNOWN. It keeps its reason and retry hint.
 func (p *policy) hideRefusals(message any) {
-	if p.class.IsRead() {
+	if p.isReadOnly {
 		return
 	}
 	switch response := message.(type) {

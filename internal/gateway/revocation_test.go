@@ -41,7 +41,7 @@ func TestRequestThatArrivesAfterTheRevocationIsRefused(t *testing.T) {
 	f := newFixture(t)
 	body := strings.NewReader(`{"transfers": [{"id": "` + testID + `", "from": 1, "to": 2, "amount": 250}]}`)
 	request := httptest.NewRequest(http.MethodPost, pollardv1connect.LedgerServiceCreateTransfersProcedure, revokingReader{body, f.chain})
-	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer transfer"}}
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer transfer"}, "Pollard-Replay": {"never"}}
 	response := httptest.NewRecorder()
 	f.gateway.ServeHTTP(response, request)
 	if operations, _ := f.node.takeOperations(); response.Code != http.StatusUnauthorized || len(operations) != 0 {

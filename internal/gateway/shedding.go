@@ -31,7 +31,7 @@ func (p *pipeline) shedCall(call serverCall, caller *auth.Caller, methodPolicy *
 	if !p.gateway.admission.ShouldShed(p.loop.Now(), admission.Token{Name: caller.Name}, methodPolicy.class, p.loop.GetQueueDelay()) {
 		return false
 	}
-	key := refusalKey{methodPolicy, request.Protocol, request.Replay == rpc.ReplayPossible}
+	key := refusalKey{methodPolicy, request.Protocol, rpc.IsPossibleReplay(request.Replay)}
 	if p.refusals[key] == nil {
 		var err error = admission.ErrOverload
 		if key.mayBeReplay {

@@ -26,7 +26,8 @@ func TestOverloadedNodeRefusesCallsBeforeTheirBodies(t *testing.T) {
 	}{
 		{"GetAccounts", rpc.ReplayPossible, http.StatusTooManyRequests},
 		{"ListEntries", "", http.StatusTooManyRequests},
-		{"CreateTransfers", "", http.StatusTooManyRequests},
+		{"CreateTransfers", rpc.ReplayNever, http.StatusTooManyRequests},
+		{"CreateTransfers", "", http.StatusServiceUnavailable},
 		{"CreateTransfers", rpc.ReplayPossible, http.StatusServiceUnavailable},
 		{"GetRouting", "", 0},
 		{"GetStatus", "", 0},

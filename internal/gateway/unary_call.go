@@ -43,8 +43,8 @@ type unaryCall struct {
 	startTime time.Time
 	openIndex int
 
-	state                   callState
-	isAdmitted, mayBeReplay bool
+	state      callState
+	isAdmitted bool
 	// hasRequest is set once the handler has a request, and so may have had an effect.
 	hasRequest bool
 	// announcedBytes is the Content-Length, or 0. reservedBytes covers that and receivedBytes.

@@ -30,6 +30,7 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/platform/callserver"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -103,8 +104,8 @@ func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarte
 		if _, isRepeated := deliveredCalls.Swap(request.URL.RequestURI(), true); isRepeated {
 			c.t.Errorf("the call %s reached a second node, expected only one", request.URL)
 		}
-		if mark := request.Header.Get("Pollard-Replay"); mark != "possible" {
-			c.t.Errorf("a node got Pollard-Replay %q, expected possible", mark)
+		if mark := request.Header.Get("Pollard-Replay"); !rpc.IsPossibleReplay(mark) {
+			c.t.Errorf("a node got Pollard-Replay %q, expected that of a possible replay", mark)
 		}
 		status, err := strconv.Atoi(request.URL.Path[1:])
 		if err != nil {

@@ -54,6 +54,7 @@ func postJSONOnce(t testing.TB, endpoint, token, method, body string) (int, stri
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, endpoint+ServicePath+method, strings.NewReader(body))
 	RequireNoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Pollard-Replay", "never")
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -120,7 +121,7 @@ func CallWithCurl(t *testing.T, endpoint, token, method, body string, response p
 	}
 	output := resendWhileOverloaded(func() string {
 		output, err := exec.CommandContext(t.Context(), "curl", append(flags, "--silent", "--show-error", endpoint+ServicePath+method,
-			"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-d", body)...).CombinedOutput()
+			"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-H", "Pollard-Replay: never", "-d", body)...).CombinedOutput()
 		if err != nil {
 			Fatalf(t, "curl %s: %v\n%s", method, err, output)
 		}

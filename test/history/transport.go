@@ -95,6 +95,8 @@ func (t *mixedTransport) NewClientStream(ctx context.Context, spec connect.Spec)
 // Do implements connecthttp.HTTPClient.
 func (t *mixedTransport) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", t.authorization)
+	request.Header.Set("Pollard-Replay", "never")
+	request.GetBody = nil // So net/http cannot replay it.
 	return t.httpClient.Do(request)
 }
 
@@ -110,7 +112,7 @@ type grpcTransport struct {
 }
 
 func (t grpcTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", t.authorization))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", t.authorization, "pollard-replay", "never"))
 	stream, err := t.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, spec.Procedure)
 	if err != nil {
 		cancel()

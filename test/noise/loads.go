@@ -214,7 +214,7 @@ func (c caller) post(ctx context.Context, method, contentType string, body io.Re
 	if _, isBatch := body.(*batchReader); isBatch {
 		request.ContentLength = client.MaxBatchSize * transferBytes
 	}
-	request.Header = http.Header{"Authorization": {"Bearer " + c.config.Token}, "Content-Type": {contentType}}
+	request.Header = http.Header{"Authorization": {"Bearer " + c.config.Token}, "Content-Type": {contentType}, "Pollard-Replay": {"never"}}
 	return c.transport.RoundTrip(request)
 }
 

@@ -26,6 +26,7 @@ func TestCallersAboveTheConnectionLimitGetAHintAndHealthChecksPass(t *testing.T)
 		t.Cleanup(transport.CloseIdleConnections)
 		request, _ := http.NewRequestWithContext(t.Context(), method, node.Endpoint+path, strings.NewReader("{}"))
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + cluster.ClientConfig.Token}}
+		request.Header.Set("Pollard-Replay", "never")
 		response, err := transport.RoundTrip(request)
 		if err != nil {
 			return 0, err.Error()

@@ -1,5 +1,6 @@
 // Package resendrules states the SDKs' resend rules as data, and runs them on the Go SDK. sdk/typescript runs the same files.
-// answers.json names the receipts that the cases of cases.json use.
+// answers.json names the receipts that the cases of cases.json use. errors.json says what each code of a failed call means, and
+// internal/gateway runs it too.
 package resendrules
 
 import (
@@ -44,14 +45,35 @@ type attempt struct {
 	MinDelayMs int64
 	Answers    []string
 	// Error is the code with which the node fails the call.
-	Error string
+	Error connect.Code
 	// Abort makes the caller end the call while the node has the request.
 	Abort bool
 }
 
-var errorCodes = map[string]connect.Code{
-	"resource_exhausted": connect.CodeResourceExhausted, "internal": connect.CodeInternal, "unavailable": connect.CodeUnavailable,
-	"unauthenticated": connect.CodeUnauthenticated, "deadline_exceeded": connect.CodeDeadlineExceeded,
+// errorRule is a row of errors.json.
+type errorRule struct {
+	Code connect.Code
+	// HadNoEffect means that a unary call with this code has had no effect. IsResent means that the SDKs send it again.
+	HadNoEffect, IsResent bool
+	// EndsAnsweredStream means that the unanswered transfers of a stream with this code have had none either.
+	EndsAnsweredStream bool
+}
+
+// listErrorCases returns, for each rule, a case with its code as the first answer and one with it after an unknown status.
+func listErrorCases(rules []errorRule) (cases []testCase) {
+	for _, rule := range rules {
+		attempts, expected := []attempt{{Error: rule.Code}}, "unknown"
+		if rule.IsResent {
+			attempts = append(attempts, attempt{Answers: []string{"refused"}})
+		}
+		if rule.HadNoEffect {
+			expected = "refused"
+		}
+		afterDoubt := append([]attempt{{Answers: []string{"unknown"}}}, attempts...)
+		cases = append(cases, testCase{Name: rule.Code.String() + " first", Attempts: attempts, Expected: []string{expected}},
+			testCase{Name: rule.Code.String() + " after doubt", Attempts: afterDoubt, Expected: []string{"unknown"}})
+	}
+	return cases
 }
 
 // scriptedNode answers the attempts of one case.
@@ -85,8 +107,8 @@ func (n *scriptedNode) CreateTransfers(ctx context.Context, request *pollardv1.C
 		n.abortCall()
 		return nil, connect.NewError(connect.CodeUnavailable, "the caller has left")
 	}
-	if next.Error != "" {
-		return nil, connect.NewError(errorCodes[next.Error], "scripted")
+	if next.Error != 0 {
+		return nil, connect.NewError(next.Error, "scripted")
 	}
 	response := new(pollardv1.CreateTransfersResponse)
 	for _, name := range next.Answers {
@@ -129,9 +151,27 @@ func readJSON[Value any](t *testing.T, path string) (value Value) {
 	return value
 }
 
+func connectToNode(t *testing.T, node pollardv1connect.LedgerServiceHandler, viaProxy bool, options client.Options) *client.Client {
+	service, mux := connect.NewServer(), http.NewServeMux()
+	pollardv1connect.RegisterLedgerServiceHandler(service, node)
+	connecthttp.Mount(mux, service)
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	ledger, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: "token", ViaProxy: viaProxy}, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { ledger.Close() })
+	return ledger
+}
+
 func TestGoSDKFollowsTheResendRules(t *testing.T) {
 	answers := readJSON[map[string]json.RawMessage](t, "answers.json")
-	for _, test := range readJSON[[]testCase](t, "cases.json") {
+	for _, test := range slices.Concat(readJSON[[]testCase](t, "cases.json"), listErrorCases(readJSON[[]errorRule](t, "errors.json"))) {
 		t.Run(test.Name, func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithCancel(t.Context())
@@ -145,18 +185,7 @@ func TestGoSDKFollowsTheResendRules(t *testing.T) {
 					ID: client.NewID(), From: payer, To: 9, Amount: uint64(index + 1), Linked: slices.Contains(test.Linked, index),
 				})
 			}
-			service, mux := connect.NewServer(), http.NewServeMux()
-			pollardv1connect.RegisterLedgerServiceHandler(service, node)
-			connecthttp.Mount(mux, service)
-			server := httptest.NewServer(mux)
-			defer server.Close()
-			ledger, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: "token", ViaProxy: true}, client.Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer ledger.Close()
-
-			receipts, err := ledger.CreateTransfers(ctx, node.transfers, client.SubmitOptions{})
+			receipts, err := connectToNode(t, node, true, client.Options{}).CreateTransfers(ctx, node.transfers, client.SubmitOptions{})
 			var statuses []string
 			for _, receipt := range receipts {
 				statuses = append(statuses, strings.ToLower(strings.TrimPrefix(receipt.Status.String(), "STATUS_")))

@@ -665,8 +665,8 @@ type Receipt struct {
 	Number uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
 	// For a refusal, or a rejection that is about a payee: a sentence that names the field and value. Its wording may change.
 	Message string `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
-	// Positive exactly for a temporary refusal: the delay after which to resend the same request. For a request with the
-	// header "Pollard-Replay: possible", such a receipt has STATUS_UNKNOWN.
+	// Positive exactly for a temporary refusal: the delay after which to resend the same request. For a request without the
+	// header "Pollard-Replay: never", such a receipt has STATUS_UNKNOWN.
 	RetryAfterMs uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The new account of a final creation, the account that a refusal is about, or the payee that a rejection is about.
 	// With the refusal linked_operation_failed, it is an unknown payer that is linked to this transfer or to an earlier one that

@@ -105,7 +105,9 @@ func addToken(config *wire.Config, token *wire.TokenConfig, caller *auth.Caller,
 		}
 	}
 	// A paused node may run a creation that its caller has long since repeated on another node.
-	if slices.ContainsFunc(config.GetRevokedTokenDigests(), func(digest []byte) bool { return bytes.Equal(digest, digestToken(token)) }) {
+	if slices.ContainsFunc(config.GetRevokedTokenDigests(), func(digest []byte) bool {
+		return bytes.Equal(digest, chain.DigestToken(token.GetName(), token.GetHash()))
+	}) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "token %q with this secretHash is revoked: use a new secret", token.GetName())
 	}
 	if !caller.IsUnrestricted() && slices.Contains(config.GetCallerNames(), token.GetName()) {
@@ -121,12 +123,6 @@ func addToken(config *wire.Config, token *wire.TokenConfig, caller *auth.Caller,
 	// With the name stored now, the revocation only shrinks the configuration, and cannot exceed its size limit.
 	config.CallerNames = chain.ListCallerNames(config)
 	return nil
-}
-
-// digestToken identifies a token's name and secret. It is shorter than the token, so a revocation still shrinks the configuration.
-func digestToken(token *wire.TokenConfig) []byte {
-	digest := sha256.Sum256(slices.Concat(token.GetHash(), []byte(token.GetName())))
-	return digest[:16]
 }
 
 func (s *Service) parseToken(public *pollardv1.Token) (*wire.TokenConfig, error) {
@@ -212,7 +208,7 @@ func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeToke
 		names := append(removeElement(config.GetRevokedTokenNames(), token.GetName()), token.GetName())
 		config.Tokens, config.RevokedTokenNames = removeElement(config.GetTokens(), token), names[max(len(names)-maxRevokedTokenNames, 0):]
 		digests := config.GetRevokedTokenDigests()
-		config.RevokedTokenDigests = append(digests[max(len(digests)+1-maxRevokedTokenNames, 0):], digestToken(token))
+		config.RevokedTokenDigests = append(digests[max(len(digests)+1-maxRevokedTokenNames, 0):], chain.DigestToken(token.GetName(), token.GetHash()))
 		if isUnrestricted(token) && !slices.ContainsFunc(config.GetTokens(), isUnrestricted) {
 			return connect.Errorf(connect.CodeFailedPrecondition,
 				"token %q is the last with the admin scope and neither payers nor an expiry: create another first", request.GetName())

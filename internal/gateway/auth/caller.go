@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -86,7 +87,7 @@ func CheckCaller(ctx context.Context) error {
 	case c == nil || c.authenticator == nil:
 		return nil
 	case c.authenticator.findCaller(tokenHash(c.token.GetHash())) != c: // A later token may have the same secret.
-		return errUnknownToken
+		return errRevokedToken
 	}
 	return c.checkExpiry()
 }
@@ -97,7 +98,7 @@ func CheckCallerInConfig(ctx context.Context, config *wire.Config) error {
 	if c != nil && !slices.ContainsFunc(config.GetTokens(), func(token *wire.TokenConfig) bool {
 		return token.GetName() == c.Name && (c.token == nil || bytes.Equal(token.GetHash(), c.token.GetHash()))
 	}) {
-		return errUnknownToken
+		return errRevokedToken
 	}
 	return CheckCaller(ctx)
 }
@@ -127,7 +128,8 @@ func (c *Caller) checkExpiry() error {
 	ordering := c.authenticator.ledger.Chain
 	view, maxLag, ledgerTime := ordering.View(), ordering.GetMaxLag(), ordering.LedgerTime()
 	// A node without a ledger time has heard no orderer since it started, and serves only its status.
-	switch now := cmp.Or(ledgerTime, block.NewTimestamp(time.Now())); {
+	now := cmp.Or(ledgerTime, block.NewTimestamp(time.Now()))
+	switch {
 	case now.Time().Add(maxLag).Before(c.expiresAt):
 		return context.Cause(c.lifetime) // The estimate of ledger time can step back by a little.
 	case now.Time().Before(c.expiresAt):
@@ -135,7 +137,10 @@ func (c *Caller) checkExpiry() error {
 	case view != nil && view.SubtractLead(now).Time().Before(c.expiresAt):
 		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s in ledger time, but the orderers' clocks have not reached that time", c.Name, c.FormatExpiry())
 	}
-	err := connect.Errorf(connect.CodeUnauthenticated, "token %q expired at %s", c.Name, c.FormatExpiry())
+	var err error = connect.Errorf(connect.CodeUnauthenticated, "token %q expired at %s", c.Name, c.FormatExpiry())
+	if now.Time().Sub(c.expiresAt) < replayWindow {
+		err = rpc.MarkRecentRefusal(err)
+	}
 	if view != nil && ledgerTime != 0 {
 		c.endLifetime(err)
 	}

@@ -41,7 +41,8 @@ type tokenIndex struct {
 	configVersion uint64
 	callers       map[tokenHash]*Caller
 	// expiring has the callers whose tokens have an expiry.
-	expiring []*Caller
+	expiring    []*Caller
+	revocations revocations
 }
 
 // getIndex returns the index of config or of a newer configuration.
@@ -58,20 +59,20 @@ func (a *Authenticator) updateIndex(config *wire.Config) *tokenIndex {
 	c := &a.tokens
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var previous map[tokenHash]*Caller
+	var previous tokenIndex
 	if index := c.current.Load(); index != nil && index.configVersion >= config.GetVersion() {
 		return index
 	} else if index != nil {
-		previous = index.callers
+		previous = *index
 	}
-	index := &tokenIndex{configVersion: config.GetVersion(), callers: make(map[tokenHash]*Caller)}
+	index := &tokenIndex{configVersion: config.GetVersion(), callers: make(map[tokenHash]*Caller), revocations: newRevocations(config, previous.revocations)}
 	ids := make(map[string]block.CallerID)
 	for position, name := range chain.ListCallerNames(config) {
 		ids[name] = block.CallerID(position + 1)
 	}
 	for _, token := range config.GetTokens() {
 		hash, id := tokenHash(token.GetHash()), ids[token.GetName()]
-		holder := previous[hash]
+		holder := previous.callers[hash]
 		if holder == nil || holder.ID != id || !proto.Equal(holder.token, token) {
 			holder = newCaller(a, token, id)
 		}
@@ -80,9 +81,9 @@ func (a *Authenticator) updateIndex(config *wire.Config) *tokenIndex {
 			index.expiring = append(index.expiring, holder)
 		}
 	}
-	for hash, holder := range previous {
+	for hash, holder := range previous.callers {
 		if index.callers[hash] != holder {
-			holder.endLifetime(errUnknownToken)
+			holder.endLifetime(errRevokedToken)
 		}
 	}
 	c.current.Store(index)
@@ -124,16 +125,22 @@ func (a *Authenticator) findCaller(hash tokenHash) *Caller {
 	return a.getIndex(a.ledger.GetConfig()).callers[hash]
 }
 
+// hashToken takes the value of an Authorization header.
+func hashToken(authorization string) (_ tokenHash, isWellFormed bool) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	token = strings.TrimSpace(token)
+	var scratch [128]byte // It saves the allocation of a copy of the token.
+	return sha256.Sum256(append(scratch[:0], token...)), token != "" && strings.EqualFold(scheme, "Bearer")
+}
+
 // IdentifyCaller returns the holder of the token in authorization, the value of a call's Authorization header. It never
 // blocks. After ErrUnseenToken, only AuthenticateCaller can decide.
 func (a *Authenticator) IdentifyCaller(authorization string) (*Caller, error) {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	token = strings.TrimSpace(token)
-	if token == "" || !strings.EqualFold(scheme, "Bearer") {
+	hash, isWellFormed := hashToken(authorization)
+	if !isWellFormed {
 		return nil, errMissingToken
 	}
-	var scratch [128]byte // It saves the allocation of a copy of the token.
-	holder := a.findCaller(sha256.Sum256(append(scratch[:0], token...)))
+	holder := a.findCaller(hash)
 	if holder == nil {
 		return nil, ErrUnseenToken
 	} else if err := holder.checkExpiry(); err != nil {
@@ -159,7 +166,8 @@ func (a *Authenticator) AuthenticateCaller(ctx context.Context, authorization st
 	}
 	holder, err = a.IdentifyCaller(authorization)
 	if errors.Is(err, ErrUnseenToken) {
-		return nil, errUnknownToken
+		hash, _ := hashToken(authorization)
+		return nil, a.getIndex(a.ledger.GetConfig()).revocations.describeUnknownToken(hash)
 	}
 	return holder, err
 }

@@ -97,6 +97,9 @@ func (s *Service) changeRules(ctx context.Context, idText, action string, change
 		return 0, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	if err := s.ledger.CheckWritable(); err != nil {
+		if findRequest(s.ledger.GetConfig(), id) >= 0 {
+			err = rpc.MarkRecentRefusal(err)
+		}
 		return 0, err
 	}
 	var rules *block.LimitRules
@@ -121,11 +124,16 @@ func (s *Service) changeRules(ctx context.Context, idText, action string, change
 	return s.waitForShards(ctx, rules.GetID().Version)
 }
 
+// findRequest returns the index of id in config.LimitRequests, or -1.
+func findRequest(config *wire.Config, id block.OperationID) int {
+	return slices.IndexFunc(config.GetLimitRequests(), func(record []byte) bool { return bytes.HasPrefix(record, id[:]) })
+}
+
 // recordRequest adds the request to config, unless that has its id.
 func recordRequest(config *wire.Config, id block.OperationID, values any) (isNew bool, _ error) {
 	hash := sha256.Sum256(fmt.Append(nil, values))
 	record := slices.Concat(id[:], hash[:len(id)])
-	switch index := slices.IndexFunc(config.LimitRequests, func(other []byte) bool { return bytes.HasPrefix(other, id[:]) }); {
+	switch index := findRequest(config, id); {
 	case index < 0:
 		config.LimitRequests = append(config.LimitRequests[max(len(config.LimitRequests)+1-maxRecordedRequests, 0):], record)
 		return true, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // reasonRateLimited is the one reason that no shard gives.
@@ -126,6 +127,9 @@ func runBatchWith[T convert.Element](ctx context.Context, s *Service, field stri
 	parse func(T, *block.Operation) error, collect func(convert.Batch, []block.Operation, receipt.Wait) ([]receipt.Receipt, admission.WastedWork),
 ) ([]*pollardv1.Receipt, error) {
 	if err := cmp.Or(admission.CheckBatchSize(field, len(elements)), s.ledger.WaitUntilWritable(ctx)); err != nil {
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition && rpc.MayBeReplay(ctx) && mayHaveRun(ctx, s, elements, parse) {
+			err = rpc.MarkRecentRefusal(err)
+		}
 		return nil, err
 	}
 	wait, err := convert.ParseWait(publicWait)

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,12 @@ func ListCallerNames(config *wire.Config) []string {
 		}
 	}
 	return names
+}
+
+// DigestToken identifies a token's name and secret. It is shorter than the token, so a revocation still shrinks the configuration.
+func DigestToken(name string, secretHash []byte) []byte {
+	digest := sha256.Sum256(slices.Concat(secretHash, []byte(name)))
+	return digest[:16]
 }
 
 // RemoveTokens returns a copy of config that readers and backups may have. It keeps the tokens' names only.

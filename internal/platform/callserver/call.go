@@ -224,7 +224,7 @@ func (c *Call) Respond(response Response) {
 
 func (c *Call) start() {
 	if !c.connection.tunnelEnd.IsZero() {
-		c.connection.prepareTunneledCall(c)
+		c.connection.endOldTunnel()
 	}
 	l := c.connection.loop
 	l.runCallback(c.connection, func() { l.handler.StartCall(c) })

@@ -9,15 +9,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
-// forEachTunnel runs test with a client whose connections are tunnels, and their count. The server answers with the replay header.
+// forEachTunnel runs test with a client whose connections are tunnels, and their count.
 func forEachTunnel(t *testing.T, options Options, test func(*testing.T, testClient, *atomic.Int64)) {
-	options.NewHandler = ServeWith(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.WriteString(writer, request.Header.Get(rpc.ReplayHeader))
-	}))
+	options.NewHandler = ServeWith(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	server := startServer(t, options)
 	_, config := getTLSConfigs()
 	config = config.Clone()
@@ -34,20 +30,6 @@ func forEachTunnel(t *testing.T, options Options, test func(*testing.T, testClie
 			test(t, client, &tunnelCount)
 		})
 	}
-}
-
-func TestTunneledCallIsAPossibleReplay(t *testing.T) {
-	forEachTunnel(t, Options{}, func(t *testing.T, client testClient, _ *atomic.Int64) {
-		for sent, expected := range map[string]string{"": rpc.ReplayPossible, "other": rpc.ReplayPossible, rpc.ReplayNever: rpc.ReplayNever} {
-			request, _ := http.NewRequest(http.MethodPost, client.url, nil)
-			if sent != "" {
-				request.Header.Set(rpc.ReplayHeader, sent)
-			}
-			if response, err := client.send(request); err != nil || response.body != expected {
-				t.Errorf("for the header %q the handler got %q with error %v, expected %q", sent, response.body, err, expected)
-			}
-		}
-	})
 }
 
 func TestOldTunnelEndsWithoutAFailedCall(t *testing.T) {

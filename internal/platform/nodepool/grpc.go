@@ -17,6 +17,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
@@ -30,7 +31,9 @@ type grpcTransport struct {
 }
 
 func newGRPCTransport(ctx context.Context, endpoint *url.URL, options *Options) connect.Transport {
-	return &grpcTransport{newConnectionSet(ctx, endpoint, options, startGRPC), metadata.Pairs("authorization", options.getAuthorization())}
+	// grpc-go repeats only a call that the node itself has declared unprocessed.
+	headers := metadata.Pairs("authorization", options.getAuthorization(), rpc.ReplayHeader, rpc.ReplayNever)
+	return &grpcTransport{newConnectionSet(ctx, endpoint, options, startGRPC), headers}
 }
 
 func (t *grpcTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {

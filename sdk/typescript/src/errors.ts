@@ -52,7 +52,7 @@ export class LostBlocksError extends Error {
   }
 }
 
-/** The codes with which a node fails a unary call that has had no effect. */
+/** The codes with which a node fails a unary call that has had no effect. The tests compare them with test/resendrules/errors.json. */
 const refusalCodes = [
   Code.InvalidArgument,
   Code.OutOfRange,

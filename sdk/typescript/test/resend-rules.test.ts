@@ -19,7 +19,18 @@ interface Case {
 const readJson = (name: string) => JSON.parse(readFileSync(new URL(`../../../../test/resendrules/${name}`, import.meta.url), "utf8"));
 const answers = readJson("answers.json");
 
-for (const { name, payers = [1], linked = [], attempts, expected } of readJson("cases.json") as Case[]) {
+/** Each code of errors.json is the first answer of one case, and follows an unknown status in another. */
+const errorCases = (readJson("errors.json") as { code: string; hadNoEffect: boolean; isResent: boolean }[]).flatMap(
+  ({ code, hadNoEffect, isResent }): Case[] => {
+    const attempts = isResent ? [{ error: code }, { answers: ["refused"] }] : [{ error: code }];
+    return [
+      { name: `${code} first`, attempts, expected: [hadNoEffect ? "refused" : "unknown"] },
+      { name: `${code} after doubt`, attempts: [{ answers: ["unknown"] }, ...attempts], expected: ["unknown"] },
+    ];
+  },
+);
+
+for (const { name, payers = [1], linked = [], attempts, expected } of [...(readJson("cases.json") as Case[]), ...errorCases]) {
   for (const method of payers.length === 1 ? ["createTransfers", "transfer"] : ["createTransfers"]) {
     test(`${method}: ${name}`, async (context) => {
       const transfers = payers.map((from, index) => ({ id: createId(), from, to: 9, amount: index + 1, linked: linked.includes(index) }));
