@@ -195,6 +195,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A replayed payment was told that it had no effect](replay-told-of-no-effect.md)
 - [The Go SDK advised the resend of a refused or unsent call](sdk-advises-resend-of-refused-call.md)
 - [A rejection showed a closure that a leader had not seen](rejection-shows-unconfirmed-closure.md)
+- [A parser's wait used up the time of its batch and of its stream](parser-wait-misses-deadline.md)
 - [A node with a stale view refused permanently](stale-node-refuses-permanently.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
 - [A rejection that misses a concurrent credit](rejection-misses-concurrent-credit.md)

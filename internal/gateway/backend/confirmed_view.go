@@ -2,6 +2,8 @@ package backend
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
@@ -20,6 +22,9 @@ type view = chain.View
 type ViewChecker struct {
 	ledger *Ledger
 	ctx    context.Context
+	// timeout applies beside the deadline of ctx if hasTimeout is set.
+	timeout    time.Duration
+	hasTimeout bool
 	// err is the result of the confirmation once hasAsked is set.
 	hasAsked bool
 	err      error
@@ -30,11 +35,30 @@ func (l *Ledger) NewViewChecker(ctx context.Context) *ViewChecker {
 	return &ViewChecker{ledger: l, ctx: ctx}
 }
 
+// WithTimeout limits the checker's wait for the ordering majority, and returns the checker.
+func (c *ViewChecker) WithTimeout(timeout time.Duration) *ViewChecker {
+	c.timeout, c.hasTimeout = timeout, true
+	return c
+}
+
+func (c *ViewChecker) askMajority() error {
+	ctx := c.ctx
+	if c.hasTimeout {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+	}
+	_, err := c.ledger.ReadCurrentHeight(ctx)
+	if c.hasTimeout && errors.Is(err, context.DeadlineExceeded) {
+		return ErrNoMajority
+	}
+	return err
+}
+
 // ConfirmView returns the node's view once that is confirmed. Its error is temporary.
 func (c *ViewChecker) ConfirmView() (ConfirmedView, error) {
 	if !c.hasAsked {
-		c.hasAsked = true
-		_, c.err = c.ledger.ReadCurrentHeight(c.ctx)
+		c.hasAsked, c.err = true, c.askMajority()
 	}
 	if c.err != nil {
 		return ConfirmedView{}, c.err

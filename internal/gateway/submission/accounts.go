@@ -53,7 +53,7 @@ type accountParser = func(*pollardv1.NewAccount, *block.Operation) error
 
 func (s *Service) newAccountParser(ctx context.Context, accounts []*pollardv1.NewAccount) accountParser {
 	isTreasurer := auth.GetCaller(ctx).HasScope(auth.ScopeTreasury)
-	views, checkID := s.ledger.NewViewChecker(ctx), s.newCreationIDChecker(ctx, accounts)
+	views, checkID := s.newViewChecker(ctx), s.newCreationIDChecker(ctx, accounts)
 	return func(account *pollardv1.NewAccount, operation *block.Operation) error {
 		if err := convert.ParseNewAccount(account, s.ledger.ShardCount, operation); err != nil {
 			return err

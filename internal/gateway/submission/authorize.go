@@ -26,7 +26,7 @@ func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *bloc
 	caller := auth.GetCaller(ctx)
 	var views *backend.ViewChecker
 	if !s.hasVersion5() {
-		views = s.ledger.NewViewChecker(ctx)
+		views = s.newViewChecker(ctx)
 	}
 	return func(element T, operation *block.Operation) error {
 		if err := parse(element, operation); err != nil {

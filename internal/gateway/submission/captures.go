@@ -13,7 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 )
 
-// captureLookupTimeout bounds how long empty captures delay their batch, and the later batches of their stream.
+// captureLookupTimeout bounds how long empty captures delay their batch.
 const captureLookupTimeout = time.Second
 
 var (
@@ -34,12 +34,17 @@ func isEmptyCapture(transfer *pollardv1.Transfer) bool {
 	return transfer.GetKind() == pollardv1.Kind_KIND_CAPTURE && transfer.GetAmount() == 0 && len(transfer.GetCredits()) == 0 && !transfer.GetWholeHold()
 }
 
+// mayParserWait reports whether the parsers of transfers may block.
+func (s *Service) mayParserWait(transfers []*pollardv1.Transfer) bool {
+	return !s.hasVersion5() || slices.ContainsFunc(transfers, isEmptyCapture)
+}
+
 // newTransferParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so one passes
 // only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
 func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
 	parse := convert.ParseTransfer
 	if !s.hasVersion5() {
-		parse = newVersion4TransferParser(s.ledger.NewViewChecker(ctx))
+		parse = newVersion4TransferParser(s.newViewChecker(ctx))
 	}
 	if !slices.ContainsFunc(transfers, isEmptyCapture) {
 		return parse
@@ -52,7 +57,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 			lookups = append(lookups, receipt.Lookup{Key: operation.Key()})
 		}
 	}
-	outcomes := s.lookUpOutcomes(ctx, lookups, captureLookupTimeout)
+	outcomes := s.lookUpOutcomes(ctx, lookups, min(captureLookupTimeout, computeParseTimeout(ctx)))
 	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
 		if err := parse(transfer, operation); err != nil || !isEmptyCapture(transfer) {
 			return err

@@ -11,7 +11,7 @@ import (
 func requireLocalGroups[T any](ctx context.Context, s *Service, parse func(T, *block.Operation) error) func(T, *block.Operation) error {
 	// linkedPayer is that of the previous element if it is linked to the next, and otherwise 0.
 	var linkedPayer block.AccountID
-	views := s.ledger.NewViewChecker(ctx)
+	views := s.newViewChecker(ctx)
 	return func(element T, operation *block.Operation) error {
 		err, previous := parse(element, operation), linkedPayer
 		linkedPayer = 0

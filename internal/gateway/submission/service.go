@@ -3,7 +3,6 @@ package submission
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,8 +59,8 @@ func (s *Service) StartCreateTransfers(ctx context.Context, request *pollardv1.C
 ) (collector *Collector, isStarted bool) {
 	transfers := request.GetTransfers()
 	wait, err := convert.ParseWait(request.GetWait())
-	if err != nil || admission.CheckBatchSize("transfers", len(transfers)) != nil || slices.ContainsFunc(transfers, isEmptyCapture) ||
-		!s.ledger.IsWritableNow() || !auth.HasRecentConfig(s.ledger) || !s.hasVersion5() {
+	if err != nil || admission.CheckBatchSize("transfers", len(transfers)) != nil || s.mayParserWait(transfers) ||
+		!s.ledger.IsWritableNow() || !auth.HasRecentConfig(s.ledger) {
 		return nil, false
 	}
 	b, operations := admitBatch(ctx, s, transfers, s.newTransferParser(ctx, transfers), auth.CheckCaller(ctx), false)

@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/shard/linking"
@@ -36,6 +37,8 @@ type submitStream struct {
 	stream  pollardv1connect.LedgerServiceSubmitTransfersServerStream
 	// payerOrder keeps each payer's order across the batches.
 	payerOrder linking.Stream
+	// throttle belongs to the receiver.
+	throttle parseThrottle
 
 	mutex sync.Mutex
 	// canSend wakes the sender.
@@ -112,8 +115,7 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 		if err := s.openBatch(len(request.GetTransfers())); err != nil {
 			return err
 		}
-		parse := s.service.newTransferParser(ctx, request.GetTransfers())
-		parsed, operations := admitBatch(ctx, s.service, request.GetTransfers(), parse, auth.ConfirmCaller(ctx, s.service.ledger), request.GetOmitKeys())
+		parsed, operations := s.admitBatch(ctx, request, &options)
 		current := &streamBatch{Batch: parsed, id: request.GetBatchId(), omitKeys: request.GetOmitKeys()}
 		if len(current.Refusals) > 0 {
 			s.queueGroup(ctx, current, nil, tally{len(current.Refusals), admission.WastedWork{RefusedCount: len(current.Refusals)}})
@@ -126,6 +128,18 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 			})
 		}
 	}
+}
+
+// admitBatch subtracts the time for which it waits from options.Timeout.
+func (s *submitStream) admitBatch(ctx context.Context, request *pollardv1.SubmitTransfersRequest, options *receipt.Options) (convert.Batch, []block.Operation) {
+	transfers, parseContext := request.GetTransfers(), ctx
+	if s.service.mayParserWait(transfers) {
+		var endWaits func() time.Duration
+		parseContext, endWaits = s.throttle.limitWaits(ctx, options.Timeout)
+		defer func() { options.Timeout -= endWaits() }()
+	}
+	parse := s.service.newTransferParser(parseContext, transfers)
+	return admitBatch(parseContext, s.service, transfers, parse, auth.ConfirmCaller(ctx, s.service.ledger), request.GetOmitKeys())
 }
 
 func parseStreamOptions(ctx context.Context, request *pollardv1.SubmitTransfersRequest) (receipt.Options, error) {
