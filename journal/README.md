@@ -196,6 +196,8 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [The Go SDK advised the resend of a refused or unsent call](sdk-advises-resend-of-refused-call.md)
 - [A rejection showed a closure that a leader had not seen](rejection-shows-unconfirmed-closure.md)
 - [A parser's wait used up the time of its batch and of its stream](parser-wait-misses-deadline.md)
+- [A relaying node failed each call that offered an upgrade](relay-refuses-upgrade-offer.md)
+- [A relayed stream stayed open after the peer had ended it](relayed-stream-never-ends.md)
 - [A node with a stale view refused permanently](stale-node-refuses-permanently.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
 - [A rejection that misses a concurrent credit](rejection-misses-concurrent-credit.md)

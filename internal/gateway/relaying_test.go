@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -170,5 +172,39 @@ func TestHandlerBesideTheAPINeedsTheReadScope(t *testing.T) {
 		if response.Code != expected {
 			t.Errorf("token %q gets status %d, expected %d", token, response.Code, expected)
 		}
+	}
+}
+
+func TestSlowNodeRelaysACallThatOffersAnUpgrade(t *testing.T) {
+	slow, healthy := newFixture(t), newFixture(t)
+	slow.slowDown(healthy.server.URL)
+	waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+	request := slow.newRequest(t, "transfer", "CreateTransfers", "application/json", strings.NewReader(wrapTransfer(keyJSON+`"to": 2, "amount": 1`)))
+	request.Header.Set("Connection", "Upgrade, HTTP2-Settings")
+	request.Header.Set("Upgrade", "h2c")
+	response, err := slow.server.Client().Do(request)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	if operations, _ := healthy.node.takeOperations(); response.StatusCode != http.StatusOK || len(operations) != 1 {
+		t.Errorf("the status is %d, and the peer has %d operations, expected 200 and 1", response.StatusCode, len(operations))
+	}
+}
+
+func TestRelayedStreamEndsWhenThePeerEndsIt(t *testing.T) {
+	slow, healthy := newFixture(t), newFixture(t)
+	slow.slowDown(healthy.server.URL)
+	waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	stream, err := slow.newClient("transfer").SubmitTransfers(ctx)
+	requireNoError(t, err)
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(1)}))
+	requireNoError(t, stream.Send(new(pollardv1.SubmitTransfersRequest)))
+	_, err = readStream(stream)
+	requireCode(t, err, connect.CodeInvalidArgument)
+	requireNoError(t, ctx.Err())
+	if operations, _ := healthy.node.takeOperations(); len(operations) != 1 {
+		t.Errorf("the peer has %d operations, expected 1", len(operations))
 	}
 }

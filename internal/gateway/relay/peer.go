@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -32,6 +33,20 @@ type peer struct {
 	endCalls, endStreams context.CancelFunc
 }
 
+// requestBodyKey is the context key of the caller's body, which httputil.ReverseProxy hides from the transport's Close.
+type requestBodyKey struct{}
+
+// responseBody lets the peer end a stream whose caller sends nothing: the transport's Close waits for its read of the request.
+type responseBody struct {
+	io.ReadCloser
+	requestBody io.Closer
+}
+
+func (b responseBody) Close() error {
+	_ = b.requestBody.Close() // The response is complete, or has failed.
+	return b.ReadCloser.Close()
+}
+
 // startPeer probes endpoint until the peer's streams end.
 func startPeer(endpoint string, transport http.RoundTripper, newTLSConfig func() *tls.Config, logger *slog.Logger) *peer {
 	p := new(peer)
@@ -47,6 +62,13 @@ func startPeer(endpoint string, transport http.RoundTripper, newTLSConfig func()
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.SetURL(target)
 			request.Out.Header.Set(relayedHeader, "1")
+			// A node ignores the offer of an upgrade, which HTTP/2 cannot carry.
+			request.Out.Header.Del("Connection")
+			request.Out.Header.Del("Upgrade")
+		},
+		ModifyResponse: func(response *http.Response) error {
+			response.Body = responseBody{response.Body, response.Request.Context().Value(requestBodyKey{}).(io.Closer)}
+			return nil
 		},
 		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
 			failure := connect.Errorf(connect.CodeUnavailable, "this node is slow, and relaying the call to %s failed: %v", endpoint, err)
@@ -117,6 +139,6 @@ func (p *peer) newHandler(isStream bool) http.Handler {
 			cancel()
 			_ = request.Body.Close()
 		})()
-		p.proxy.ServeHTTP(writer, request.WithContext(ctx))
+		p.proxy.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, requestBodyKey{}, request.Body)))
 	})
 }
