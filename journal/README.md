@@ -501,6 +501,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A restore lost intact chunks that no intact manifest lists](restore-unlisted-chunks.md)
 - [A lost chunk at the snapshot's height blocked every restore](restore-lost-snapshot-record.md)
 - [After lost history, a restore could not end below the location's height](restore-above-lost-history.md)
+- [A lost chunk and its table of IDs blocked every restore](restore-lost-id-table.md)
 - [One unreadable file or directory ended a restore](restore-unreadable-source.md)
 - [A read-only copy ordered blocks, and closed periods that it could not know](read-only-copy-diverges.md)
 - [The local restore of a TLS cluster served plain HTTP](restore-drops-tls.md)

@@ -52,6 +52,7 @@ has ended needs none: one from a 'pollard backup', a copy or disks does, even af
 	flags.Var(&replacedGeneration, "replaces-generation", "assert that the cluster of this generation ran last and will never run again; not needed from the history location after 'pollard cluster seal'")
 	flags.Var(&generation, "generation", "the new cluster's generation; needed only for a write-protected location")
 	waivesLocationCheck := flags.Bool("waive-location-check", false, "restore from a copy or from disks although the old cluster's history location is empty or inaccessible")
+	discardsLostHistory := flags.Bool("discard-lost-history", false, "start from a snapshot that has lost the IDs of lost blocks; the shard then refuses random IDs and unique references")
 	timeout := defaultCommandTimeout
 	flags.Var((*durationValue)(&timeout), "timeout", "how long a request to the location may stall")
 	command.MarkFlagsMutuallyExclusive("read-only", "generation")
@@ -72,7 +73,8 @@ has ended needs none: one from a 'pollard backup', a copy or disks does, even af
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options := restore.Options{
-			ConfigDirectory: *configDirectory, Generation: block.Generation(generation), IsReadOnly: *isReadOnly, WaiveLocationCheck: *waivesLocationCheck,
+			ConfigDirectory: *configDirectory, Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
+			WaiveLocationCheck: *waivesLocationCheck, DiscardLostHistory: *discardsLostHistory,
 			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
 			OpenLocation: func(name string) (objectstore.Store, error) { return openObjects(command, name, timeout) },
 		}

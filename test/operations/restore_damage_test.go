@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
@@ -88,6 +90,44 @@ func TestRestoreDiscardsAboveAGapAfterLostHistory(t *testing.T) {
 	receipts, err := l.NewClient(t).GetTransfers(t.Context(), kept.Key(), later.Key())
 	if err != nil || receipts[0].Status != client.StatusFinal || receipts[1].Status != client.StatusFinal {
 		t.Errorf("after another restore the payments are %v with error %v, expected both to be final", receipts, err)
+	}
+}
+
+func TestRestoreWithoutTheRandomIDsOfLostBlocksPaysNoneAgain(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 10, InitialBalance: 1000, Provers: 1, Arguments: []string{"--history-location", location}})
+	newPayment := func(id uuid.UUID) client.Transfer { return client.Transfer{ID: id, From: 1, To: 2, Amount: 1} }
+	payAndExpire := func(payment client.Transfer) {
+		harness.RequireFinal(t, cluster.NewClient(t), payment)
+		cluster.RunCommand(t, "archive", "--to", location, "--older-than", "0s").RequireSuccess(t)
+	}
+	lost, kept := newPayment(uuid.UUID{0xaa, 6: 0x40, 8: 0x80}), newPayment(uuid.UUID{0xbb, 6: 0x40, 8: 0x80})
+	for _, payment := range []client.Transfer{lost, kept, newPayment(client.NewID()), newPayment(client.NewID())} {
+		payAndExpire(payment)
+	}
+	cluster.KillAll(t)
+	removeChunks(t, location, 1)
+	harness.RequireNoError(t, os.Remove(listObjects(t, location, "shards/0000/ids-1-1-table-*")[0]))
+	harness.RunCommand(t, "backup", "--to", location, "--repair", "--without-cluster").RequireFailure(t, "are lost")
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireFailure(t, "--discard-lost-history")
+
+	// The second restore starts from a snapshot of the first restored cluster.
+	flags := []string{"--replaces-generation=0", "--discard-lost-history"}
+	for restoreIndex := range 2 {
+		cluster = restoreCluster(t, location, flags...)
+		payAndExpire(newPayment(client.NewID()))
+		if receipt := harness.RequireFinal(t, cluster.NewClient(t), kept); receipt.Height != 2 {
+			t.Errorf("the resend of a kept payment gives %s, expected height 2", receipt)
+		}
+		cluster.RunCommand(t, "transfer", "--from=1", "--to=2", "--amount=1", "--id", lost.ID.String(), "--timeout=3s").RequireFailure(t)
+		accounts, err := cluster.NewClient(t).GetAccounts(t.Context(), 1)
+		if expected := 995 - restoreIndex; err != nil || fmt.Sprint(accounts[0].Balance) != fmt.Sprint(expected) {
+			t.Fatalf("the payer is %+v with error %v, expected a balance of %d", accounts, err, expected)
+		}
+		waitForStatus(t, cluster, isSettled)
+		flags = []string{cluster.FormatReplacementFlag(t)}
+		cluster.Stop(t)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -214,6 +215,10 @@ func stageSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSna
 	options.Directory = installer.staging
 	installed := newEmptyManifest(&options)
 	installed.IndexedNumber, installed.Cold = descriptor.Number, newColdInfo(&entry, descriptor)
+	// A complete snapshot has such a span only if no replica has its entries: see InstallState.
+	if !snapshot.GetIsIncomplete() && slices.ContainsFunc(descriptor.Spans[idTree], func(span index.Span) bool { return !span.HasTable() }) {
+		minKeyLimit = math.MaxUint64
+	}
 	installed.Cold.IDKeyLimit = max(installed.Cold.IDKeyLimit, minKeyLimit)
 	if installed.Snapshot, err = writeSnapshotFile(options.FS, options.Directory, exported, &entry); err != nil {
 		return nil, err

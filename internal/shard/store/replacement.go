@@ -252,7 +252,8 @@ func (r *replacer) writeCurrent() (_ *wire.ShardSnapshot, isInstallable bool, _ 
 	return snapshot, isInstallable, err
 }
 
-// InstallState is InstallSnapshot for a store that only commits and exports later blocks. It downloads no index entry.
+// InstallState is InstallSnapshot without the download of any index entry, so it passes a span whose random IDs are lost. The store
+// then looks up all IDs of its cold blocks in the location, for good, and refuses those that such a span may have had.
 func InstallState(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
 	return installWithKeyLimit(ctx, options, snapshot, math.MaxUint64)
 }

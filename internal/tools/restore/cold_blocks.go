@@ -16,7 +16,12 @@ import (
 type coldDamage struct {
 	// The chunks are intact up to intactHeight. snapshotHeight is the last height that the newest snapshot covers.
 	intactHeight, snapshotHeight block.Height
+	// isIndexLost means that the chunks' loss is recorded, and that the snapshot lacks their IDs.
+	isIndexLost bool
 }
+
+const lostIndexConsequence = "refuses for good each random ID and unique reference that the lost blocks may have had, which can be all of them, " +
+	"and needs the location to check the others. New UUIDv7s work"
 
 // checkColdBlocks reports whether the location has the blocks that snapshot covers and that had not expired under config. If not,
 // the restore must start below them, and take them from the data directories. A read-only copy replaces no other copy.
@@ -43,6 +48,11 @@ func (r *restorer) checkColdBlocks(ctx context.Context, snapshot *wire.HistorySn
 
 // newRefusal does not wrap cause, which the caller would take for a damaged snapshot.
 func (d *coldDamage) newRefusal(cause error, head *location.Head) error {
+	if d.isIndexLost {
+		return fmt.Errorf("%s. The snapshot at height %d lacks objects of lost blocks. If the old cluster still runs, even sealed, it replaces them. %s. "+
+			"Otherwise --discard-lost-history starts from that snapshot if it has the balances. An affected shard then %s",
+			cause.Error(), d.snapshotHeight, survivorsAdvice, lostIndexConsequence)
+	}
 	return fmt.Errorf("%s. The snapshot has the balances up to height %d, but the history of those blocks would be lost. "+
 		"If the old cluster still runs, even sealed, repair the location with 'pollard backup --to %s --repair'. %s. "+
 		"If no disk has them, that command with --without-cluster accepts and lists the loss. Then repeat the restore",

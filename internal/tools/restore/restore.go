@@ -56,6 +56,8 @@ type Options struct {
 	IsReadOnly bool
 	// WaiveLocationCheck allows the restore although a location of the old cluster cannot be read or, if sealed, written.
 	WaiveLocationCheck bool
+	// DiscardLostHistory allows a start from a snapshot that has lost the random IDs of lost blocks.
+	DiscardLostHistory bool
 	Topology           *config.Topology
 	Progress           backup.ProgressFunc
 	// AskNodes, if not nil, replaces liveness.AskNodes.

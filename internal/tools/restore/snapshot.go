@@ -51,12 +51,28 @@ func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySn
 		return err
 	}
 	err = r.runForShards(ctx, func(shard block.ShardID) error {
-		return store.InstallSnapshot(ctx, r.newStoreOptions(shard), snapshot.GetShards()[shard])
+		return r.installShard(ctx, shard, snapshot.GetShards()[shard])
 	})
+	if last := block.Height(location.GetEndHeight(snapshot)); errors.Is(err, store.ErrInvalidSnapshot) && location.IsIncomplete(snapshot) &&
+		r.coldDamage == nil && !r.DiscardLostHistory {
+		r.coldDamage = &coldDamage{intactHeight: last, snapshotHeight: last, isIndexLost: true}
+	}
 	if err == nil {
 		r.state, r.snapshot = chainState, snapshot
 	}
 	return err
+}
+
+func (r *restorer) installShard(ctx context.Context, shard block.ShardID, snapshot *wire.ShardSnapshot) error {
+	err := store.InstallSnapshot(ctx, r.newStoreOptions(shard), snapshot)
+	if !errors.Is(err, store.ErrInvalidSnapshot) || !snapshot.GetIsIncomplete() || !r.DiscardLostHistory {
+		return err
+	}
+	if err := store.InstallState(ctx, r.newStoreOptions(shard), snapshot); err != nil {
+		return err
+	}
+	r.Warn(fmt.Sprintf("Shard %d %s (%v)", shard, lostIndexConsequence, err))
+	return nil
 }
 
 // continueHistory makes the new cluster use the location, from the manifest verifiedNumber. All that its snapshot covers is cold from the start.
