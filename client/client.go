@@ -22,7 +22,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -68,9 +67,8 @@ type Client struct {
 	options Options
 	pool    *nodepool.Pool
 	// streams maps each *nodepool.Node to its open *submitStream.
-	streams sync.Map
-	// observedHeight is the greatest height of any receipt or read.
-	observedHeight atomic.Uint64
+	streams        sync.Map
+	observedHeight heightTracker
 	accountReads   readBatcher[uint64, Account]
 	receiptReads   readBatcher[Key, Receipt]
 }
@@ -170,14 +168,7 @@ func (c *Client) observeResponse(response any) {
 	}
 }
 
-func (c *Client) observeHeight(height uint64) {
-	for {
-		observed := c.observedHeight.Load()
-		if height <= observed || c.observedHeight.CompareAndSwap(observed, height) {
-			return
-		}
-	}
-}
+func (c *Client) observeHeight(height uint64) { c.observedHeight.observeHeight(height) }
 
 func checkResponseLength(actual, expected int) error {
 	if actual != expected {

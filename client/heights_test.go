@@ -38,9 +38,15 @@ func (historyNode) WatchTransfers(_ context.Context, _ *pollardv1.WatchTransfers
 	return stream.Send(&pollardv1.WatchTransfersResponse{Events: []*pollardv1.TransferEvent{{Height: 1}, {Height: shownHeight}}})
 }
 
-func openHistoryClient(t *testing.T) *client.Client {
+func newHistoryNode(t *testing.T) historyNode {
+	return historyNode{fakeledger.Start(t, fakeledger.Hooks{}).Nodes[0]}
+}
+
+func openHistoryClient(t *testing.T) *client.Client { return openNodeClient(t, newHistoryNode(t)) }
+
+func openNodeClient(t *testing.T, node pollardv1connect.LedgerServiceHandler) *client.Client {
 	server, mux := connect.NewServer(), http.NewServeMux()
-	pollardv1connect.RegisterLedgerServiceHandler(server, historyNode{fakeledger.Start(t, fakeledger.Hooks{}).Nodes[0]})
+	pollardv1connect.RegisterLedgerServiceHandler(server, node)
 	connecthttp.Mount(mux, server)
 	endpoint := httptest.NewServer(mux)
 	t.Cleanup(endpoint.Close)

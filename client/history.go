@@ -103,7 +103,8 @@ func (c *Client) ListRawBlocks(ctx context.Context, fromHeight uint64, limit uin
 
 // WatchTransfers calls handle for each response of the change feed, until ctx ends or handle returns
 // an error. After a node's failure it resumes on another, with no gap or repeat. To resume after its
-// own restart, the caller stores a response's Cursor atomically with the effects of its Events.
+// own restart, the caller stores a response's Cursor atomically with the effects of its Events. A handler that does not
+// undo events at KindLostBlocks needs WatchTransfersUntilLoss.
 func (c *Client) WatchTransfers(ctx context.Context, request *pollardv1.WatchTransfersRequest, handle func(*pollardv1.WatchTransfersResponse) error) error {
 	request = proto.CloneOf(request)
 	return receiveStream(ctx, c, service.WatchTransfers, request, func(response *pollardv1.WatchTransfersResponse) error {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
@@ -97,7 +99,17 @@ func (c *Client) GetAccountsAt(ctx context.Context, height uint64, ids ...uint64
 // GetRecentAccounts reads accounts without asking the orderers. The read includes every final receipt and
 // read of this Client, but may lack other callers' newest transfers.
 func (c *Client) GetRecentAccounts(ctx context.Context, ids ...uint64) ([]Account, error) {
-	return c.readAccounts(ctx, &pollardv1.GetAccountsRequest{Ids: ids, MinHeight: new(c.observedHeight.Load())})
+	accounts, err := c.readAccounts(ctx, &pollardv1.GetAccountsRequest{Ids: ids, MinHeight: new(c.observedHeight.getHeight())})
+	if connect.CodeOf(err) != connect.CodeOutOfRange {
+		return accounts, err
+	}
+	// The observed height is that of an earlier generation. A confirmed read includes everything that has survived.
+	isOwner := c.observedHeight.startReset()
+	accounts, err = c.readAccounts(ctx, &pollardv1.GetAccountsRequest{Ids: ids})
+	if isOwner {
+		c.observedHeight.finishReset(err == nil)
+	}
+	return accounts, err
 }
 
 func (c *Client) readAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) ([]Account, error) {
