@@ -2201,7 +2201,7 @@ components:
         LossEvent says that the events of one shard from first_height on have changed, because the operator has discarded lost blocks. A
          consumer that had read them before must remove what it has derived from them, and read them again.
          The event starts each replaced block and the shard's next one, and is always the first of its response.
-         In a replaced block, each kept credit of a split is a separate event with the split's id.
+         In a replaced block, the event of a split or a capture has only the kept credits.
       properties:
         firstHeight:
           pattern: ^[0-9]+$

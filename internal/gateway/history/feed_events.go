@@ -128,9 +128,10 @@ func decodeEvents(entry *block.Entry, encodedBody []byte, filter *eventFilter, n
 // buildEvents returns the events of a block that pass filter. They do not refer to body. Plain transfers take a constant number
 // of allocations per block.
 func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, names convert.CallerNames) (list eventList) {
-	positions := make([]uint32, 0, len(body.Operations))
-	for position := range body.Operations {
-		if filter.matchesOperation(&body.Operations[position]) {
+	operations, isMerged := mergeRecoveredCredits(body)
+	positions := make([]uint32, 0, len(operations))
+	for position := range operations {
+		if (isMerged == nil || !isMerged[position]) && filter.matchesOperation(&operations[position]) {
 			positions = append(positions, uint32(position))
 		}
 	}
@@ -143,7 +144,7 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 		if len(unused) == 0 {
 			unused = list.allocateStorage(len(positions) - index)
 		}
-		operation, event, transfer := &body.Operations[position], &unused[0].event, &unused[0].transfer
+		operation, event, transfer := &operations[position], &unused[0].event, &unused[0].transfer
 		unused = unused[1:]
 		event.Height, event.Time, event.Position, event.Transfer = uint64(entry.Height), orderedAt, position, transfer
 		event.Status = pollardv1.Status_STATUS_FINAL

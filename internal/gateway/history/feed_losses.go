@@ -1,11 +1,53 @@
 package history
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
+
+// mergeRecoveredCredits returns the operations of body as the feed shows them. A substitute has one for each surviving credit of a split
+// or a capture, and consumers expect one event for each ID. So the first gets all the credits, and isMerged marks the others. It is
+// nil unless body is a substitute.
+func mergeRecoveredCredits(body *block.Body) (operations []block.Operation, isMerged []bool) {
+	if body.Substitute == nil {
+		return body.Operations, nil
+	}
+	operations, isMerged = slices.Clone(body.Operations), make([]bool, len(body.Operations))
+	firstByKey := map[block.Key]*block.Operation{}
+	for position := range operations {
+		operation := &operations[position]
+		if !operation.IsPartlyLost() {
+			continue
+		}
+		if first := firstByKey[operation.Key()]; first != nil {
+			addRecoveredCredit(first, operation)
+			isMerged[position] = true
+		} else {
+			firstByKey[operation.Key()] = operation
+		}
+	}
+	return operations, isMerged
+}
+
+// addRecoveredCredit adds the only leg of added to merged, which gets new Details.
+func addRecoveredCredit(merged, added *block.Operation) {
+	details, leg := *merged.Details, added.Details.Legs[0]
+	details.Legs = slices.Clone(details.Legs)
+	if index := slices.IndexFunc(details.Legs, func(other block.Leg) bool { return other.To == leg.To }); index >= 0 {
+		details.Legs[index].Amount += leg.Amount
+	} else {
+		details.Legs = append(details.Legs, leg)
+	}
+	if added.Details.Refunder == leg.To {
+		details.Refunder = leg.To
+	}
+	merged.Amount += leg.Amount
+	merged.Details = &details
+}
 
 // prependLossEvent starts the events of a substitute, and those of the first block after one, with KIND_LOST_BLOCKS. The latter
 // reaches a consumer that has seen the lost blocks' own events. No filter hides it.
