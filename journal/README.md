@@ -506,6 +506,16 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A read-only copy ordered blocks, and closed periods that it could not know](read-only-copy-diverges.md)
 - [The local restore of a TLS cluster served plain HTTP](restore-drops-tls.md)
 
+### Lost blocks
+
+- [A lost payout was repaid by its refund and by its escrow](lost-payout-is-refunded-twice.md)
+- [A lost account's kept debit paid again from its new account](lost-accounts-debit-pays-twice.md)
+- [A suspended shard consumed credits before its limits were repeated](suspended-shard-consumes-credits.md)
+- [A hold's second recovered capture counted against the debit limit again](recovered-captures-count-twice.md)
+- [Resends after lost blocks were rejected, although their payments had run](partly-paid-group-reports-failure.md)
+- [The feed had one event for each kept credit of a split](feed-repeats-recovered-split.md)
+- [The Go SDK kept a lost height, and could not stop at lost blocks](go-sdk-ignores-losses.md)
+
 ### Status and diagnostics
 
 - [The live page showed failed reads as facts](livepage-failed-read-shown-as-fact.md)

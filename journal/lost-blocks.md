@@ -35,8 +35,7 @@ and every node. `TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks` check
 **What remains.**
 
 - A reference that `load-references` bound in a lost block is free again, and one that it bound to a lost account names that closed account for good.
-- A lost payout leaves its escrow to be returned, even if its refund has survived. The payment then needs a new ID, against which that refund does not count.
 - One node holds the lost shards' states and the surviving credits in memory, within one call. With 5 million accounts, 197 lost blocks and 90,000 surviving credits, the command took 5.7 s in one run on 3 cores, and the shard paid after 11 s.
-- A credit does not say that its operation was linked, so the report cannot name the groups that have lost members.
+- A credit does not say that its operation was linked, so the report cannot name the groups that have lost members. [A resend finds them](partly-paid-group-reports-failure.md).
 - A restore from disks alone fails if one of them has the original bodies. With the location it ignores those.
 - Without an ordering leader the forced recovery comes first, so a refusal follows the retirement of the named processes.

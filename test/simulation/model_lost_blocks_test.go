@@ -105,22 +105,63 @@ func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body) 
 			return err
 		}
 	}
+	inferredCount := 0
 	for index := range body.Operations {
 		var err error
-		if operation := &body.Operations[index]; operation.IsRecovered() {
+		switch operation := &body.Operations[index]; {
+		case operation.IsInferredPayout(m.shardCount):
+			inferredCount++
+		case operation.IsRecovered():
 			err = m.applyRecovered(entry, operation, original)
-		} else {
+		default:
 			err = m.checkDiversion(entry.Height, operation)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeOperation(&body.Operations[index]), err)
 		}
 	}
+	if err := m.applyInferredPayouts(entry, body, body.Operations[len(body.Operations)-inferredCount:]); err != nil {
+		return err
+	}
 	if len(m.unrecorded) > 0 {
 		return fmt.Errorf("the substitute lacks the record of %s", describeOperation(&m.unrecorded[0]))
 	}
 	m.appendState()
 	return m.checkTotals(header)
+}
+
+// applyInferredPayouts requires that recorded pays each refund of body from the open escrow of its payment, as far as that reaches.
+func (m *model) applyInferredPayouts(entry *block.Entry, body *block.Body, recorded []block.Operation) error {
+	for index := range body.Operations {
+		refund := &body.Operations[index]
+		if refund.Kind != block.KindRefund || body.Format < block.Format6 {
+			continue
+		}
+		key := refund.Details.Target
+		escrow := m.escrows[key]
+		if escrow == nil || !escrow.isConsumed || escrow.operation.Details.EscrowAccount.Shard(m.shardCount) != body.Shard ||
+			m.records[key] != nil && !m.partlyLostKeys[key] || escrow.paidAmount == escrow.operation.Amount {
+			continue
+		}
+		leg := block.Leg{To: refund.From, Amount: min(refund.Amount, escrow.operation.Amount-escrow.paidAmount)}
+		if len(recorded) == 0 || recorded[0].Key() != key || recorded[0].Details.Legs[0] != leg {
+			return fmt.Errorf("the substitute lacks the payout of %+v that %s proves", leg, describeOperation(refund))
+		}
+		payout := &recorded[0]
+		recorded, m.partlyLostKeys[key] = recorded[1:], true
+		escrow.paidAmount += leg.Amount
+		if m.records[key] == nil {
+			m.records[key] = &record{operation: payout, entry: entry, sequence: len(m.records) + len(m.escrows), isRecovered: true}
+		}
+		m.addLines(entry.Height, payout.GetDebitedAccount(), new(payout.NewCredit(leg.To, leg.Amount)))
+		m.updateAccount(payout.GetDebitedAccount(), func(account *modelAccount) { account.balance -= int64(leg.Amount) })
+		m.updateAccount(leg.To, func(payee *modelAccount) { payee.balance += int64(leg.Amount) })
+		m.orphanedRefunds[payment{key, leg.To}] -= leg.Amount
+	}
+	if len(recorded) > 0 {
+		return fmt.Errorf("no refund proves %s", describeOperation(&recorded[0]))
+	}
+	return nil
 }
 
 // applyRecovered takes the credit from the substitute. The model of its receiver compares it with what that has consumed.
@@ -142,6 +183,7 @@ func (m *model) applyRecovered(entry *block.Entry, recovered *block.Operation, o
 		case recovered.Kind == block.KindCapture && hold != nil && hold.isOpenHold():
 			m.updateAccount(recovered.From, func(payer *modelAccount) { payer.held -= hold.getReserved() })
 			hold.changes = append(slices.Clip(hold.changes), holdChange{entry.Height, 0})
+		case recovered.Kind == block.KindCapture && hold != nil && entry.Header.Format >= block.Format6: // The hold has stayed counted.
 		case !details.Force:
 			m.countRecovered(entry, recovered)
 		}
@@ -246,4 +288,18 @@ func (m *model) checkPartlyLost(key block.Key, answer receipt.Receipt) (isChecke
 		return true, errors.New("expected the refusal partly_lost")
 	}
 	return answer.Refusal == receipt.RefusalPartlyLost, nil
+}
+
+// checkPartlyLostRequest is checkPartlyLost for a submission, which may also follow its linked group or the payment that it refunds.
+func (m *model) checkPartlyLostRequest(request *block.Operation, answer receipt.Receipt) (isChecked bool, _ error) {
+	isRelated := func(member *block.Operation) bool {
+		kept := m.records[member.Key()]
+		return m.partlyLostKeys[member.Key()] || kept != nil && kept.isRecovered && kept.operation.Result == block.ResultOK
+	}
+	isInRecoveredGroup := request.GetDetails().Link != (block.Link{}) && slices.ContainsFunc(m.groups[request.Key()], isRelated)
+	refundsLostCredit := request.Kind == block.KindRefund && m.partlyLostKeys[request.Details.Target]
+	if answer.Refusal == receipt.RefusalPartlyLost && (isInRecoveredGroup || refundsLostCredit) {
+		return true, nil
+	}
+	return m.checkPartlyLost(request.Key(), answer)
 }

@@ -40,7 +40,7 @@ type timedReceipt struct {
 // checkAttempt checks the meaning of each receipt. siblings are all attempts with the same key.
 func (m *model) checkAttempt(current *attempt, siblings []*attempt) error {
 	for _, answer := range current.receipts {
-		isChecked, err := m.checkPartlyLost(current.operation.Key(), answer.Receipt)
+		isChecked, err := m.checkPartlyLostRequest(current.operation, answer.Receipt)
 		switch status, ordered := answer.Status, m.records[current.operation.Key()]; {
 		case isChecked:
 		case status.IsPending() && ordered != nil && ordered.entry.Height <= current.knownHeight:

@@ -102,7 +102,8 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt, suspendedShards []
 		}
 		return linkedRefusalMessage
 	case receipt.RefusalPartlyLost:
-		return fmt.Sprintf("id %s has run in a block that is lost, and never runs again: the report of the lost blocks lists the credits that were paid", key.ID)
+		return fmt.Sprintf("id %s, its linked group or the payment that it refunds has run in a block that is lost, so this request never runs: "+
+			"the report of the lost blocks lists the credits that were paid", key.ID)
 	case receipt.RefusalNUL:
 		return nulRefusalMessage
 	case receipt.RefusalOverloaded:

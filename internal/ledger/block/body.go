@@ -62,8 +62,8 @@ func (b *Body) Weight() int {
 }
 
 // VisitKeys calls visit for each key under which the ID index lists a record of the body: an
-// operation's own identity, the hold that an operation ended, the payment of a diversion or a release, and a credit's
-// source. position counts the operations and then the credits.
+// operation's own identity, the hold that an operation ended, the payment of a diversion or a release, a NewLostPayerKey, and
+// a credit's source. position counts the operations and then the credits.
 func (b *Body) VisitKeys(visit func(key Key, position int)) {
 	for position := range b.Operations {
 		operation := &b.Operations[position]
@@ -76,6 +76,9 @@ func (b *Body) VisitKeys(visit func(key Key, position int)) {
 			visit(operation.Details.Target, position)
 		case kind == KindOverflow, kind == KindReleaseOverflow:
 			visit(operation.GetDivertedPayment().Key, position)
+		}
+		if operation.Details != nil && operation.Details.Resolved.HasLostPayer {
+			visit(NewLostPayerKey(operation.ID), position)
 		}
 	}
 	position := len(b.Operations)

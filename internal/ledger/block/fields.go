@@ -50,6 +50,10 @@ type ResolvedFields struct {
 	IsForced bool
 	// IsRecovered marks an operation of a substitute.
 	IsRecovered bool
+	// IsHoldCounted marks a recovered capture whose hold an earlier one has ended. The debit counters have kept that hold.
+	IsHoldCounted bool
+	// HasLostPayer marks a recovered operation whose payer was created in a lost block: see NewLostPayerKey.
+	HasLostPayer bool
 	EscrowTerms
 }
 
@@ -148,6 +152,14 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 110, name: "recovered", kinds: allKinds, audience: audienceAudit,
 		getPointer: func(f *Fields) any { return &f.IsRecovered },
+	},
+	{
+		tag: 111, name: "hold_counted", kinds: 1 << KindCapture, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.IsHoldCounted },
+	},
+	{
+		tag: 112, name: "lost_payer", kinds: paymentKinds, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.HasLostPayer },
 	},
 	// The remaining rows are those of RemoteMember and EscrowTerms.
 	{

@@ -3,6 +3,8 @@ package block
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
@@ -167,8 +169,36 @@ func (o *Operation) IsRecoveredFrom(request *Operation) bool {
 		return false
 	case o.GetStage() == StageEscrow:
 		return o.Details.GroupHash == request.Details.GroupHash
+	case o.GetStage() == StagePayout && o.IsPartlyLost(): // NewInferredPayout does not know the member's kind.
+		return true
 	}
 	return o.Kind == request.Kind && (o.IsPartlyLost() || o.To == request.To && (o.Amount == request.Amount || request.GetDetails().UpTo && o.Amount < request.Amount))
+}
+
+// NewLostPayerKey returns a second key for the recovered operations with id and HasLostPayer. The caller replaces such a payer with
+// a new account, so a resend has another key.
+func NewLostPayerKey(id OperationID) Key { return Key{From: math.MaxUint64, ID: id} }
+
+// IsRepeatedBy reports whether request has the ID and the payment of the operation, which has HasLostPayer, and a newer payer.
+func (o *Operation) IsRepeatedBy(request *Operation) bool {
+	if o.ID != request.ID || o.From >= request.From || !o.IsRecoveredFrom(request) {
+		return false
+	}
+	return o.Kind != KindSplit || slices.Contains(request.GetDetails().Legs, o.Details.Legs[0])
+}
+
+// NewInferredPayout returns the recovered operation that pays leg from the escrow of the member key. From Format6 on, a substitute
+// has one for a surviving refund of a payout whose credit was local, and so is lost. The rest of the payout is unknown, as for a split.
+func NewInferredPayout(key Key, escrowAccount AccountID, leg Leg) Operation {
+	details := &Details{Legs: []Leg{leg}}
+	details.RemoteMember, details.Resolved.IsRecovered = RemoteMember{EscrowAccount: escrowAccount, Stage: StagePayout}, true
+	return Operation{Kind: KindSplit, ID: key.ID, From: key.From, Amount: leg.Amount, Details: details}
+}
+
+// IsInferredPayout reports whether the operation is a result of NewInferredPayout. Every other recovered one pays another shard.
+func (o *Operation) IsInferredPayout(shardCount int) bool {
+	return o.IsPartlyLost() && o.GetStage() == StagePayout && len(o.Details.Legs) == 1 &&
+		o.Details.Legs[0].To.Shard(shardCount) == o.Details.EscrowAccount.Shard(shardCount)
 }
 
 // AppendRecovered appends the recovered operation whose NewCredit is credit. The return of an escrow follows the rejection of its member.

@@ -70,7 +70,8 @@ const (
 	RefusalUnavailable
 	// RefusalNUL means that the reference of a new operation has a NUL. It needs cluster version 5.
 	RefusalNUL
-	// RefusalPartlyLost means that the operation has run in a lost block, and that only some of its credits may have survived.
+	// RefusalPartlyLost means that the operation, its linked group or the payment that it refunds has run in a lost block, and that
+	// only some of those credits may have survived.
 	RefusalPartlyLost
 	// RefusalCount is the number of values.
 	RefusalCount

@@ -33,6 +33,8 @@ type Builder struct {
 	paymentCounts []int
 	// lateDebits has what LoadLateDebits has loaded for the open block. The state has the part that the block uses.
 	lateDebits block.LateDebitsByKind
+	// endedHolds has the holds that the captures of BuildSubstitute have ended.
+	endedHolds map[block.Key]bool
 }
 
 // NewBuilder takes ownership of state, which is the state after the block tipNumber with hash

@@ -47,6 +47,9 @@ func (b *Builder) BuildSubstitute(lost LostBlock) (*block.Body, error) {
 	if err := b.tip.checkSuccessor(body); err != nil {
 		return nil, err
 	}
+	if body.Format >= block.Format6 {
+		body.Operations = b.markCountedHolds(body.Operations)
+	}
 	body, err := b.state.executeSubstitute(body)
 	if err != nil {
 		return nil, fmt.Errorf("block %d of shard %d: %w", header.Number, header.Shard, err)
@@ -57,6 +60,28 @@ func (b *Builder) BuildSubstitute(lost LostBlock) (*block.Body, error) {
 	b.tip.setSummary(closed.summary)
 	b.tip.number, b.tip.hash, body.Substitute.Root = header.Number, header.Hash(), b.tip.root
 	return body, nil
+}
+
+// markCountedHolds returns a copy of operations in which each capture after the first one of an open hold has IsHoldCounted.
+// The state cannot tell such a hold from a lost one, whose captures must be counted.
+func (b *Builder) markCountedHolds(operations []block.Operation) []block.Operation {
+	if b.endedHolds == nil {
+		b.endedHolds = map[block.Key]bool{}
+	}
+	operations = slices.Clone(operations)
+	for index := range operations {
+		capture := &operations[index]
+		if capture.Kind != block.KindCapture {
+			continue
+		}
+		if key := capture.Details.Target; b.endedHolds[key] {
+			capture.Details = new(*capture.Details)
+			capture.Details.Resolved.IsHoldCounted = true
+		} else if b.state.findHoldSlot(key) != 0 {
+			b.endedHolds[key] = true
+		}
+	}
+	return operations
 }
 
 // replaySubstitute is replayBody for a substitute. Its callers compare the root.
@@ -72,7 +97,7 @@ func (s *State) replaySubstitute(body *block.Body) error {
 }
 
 // executeSubstitute returns a copy of input with everything that execution determines but the root. It ignores the operations of
-// input that are not recovered.
+// input that are not recovered from a credit.
 func (s *State) executeSubstitute(input *block.Body) (*block.Body, error) {
 	body, substitute := *input, *input.Substitute
 	body.Substitute, body.Operations, body.Segments = &substitute, nil, slices.Clone(input.Segments)
@@ -98,7 +123,7 @@ func (s *State) executeSubstitute(input *block.Body) (*block.Body, error) {
 	}
 	refundedAmounts := map[block.Payment]uint64{}
 	for _, operation := range input.Operations {
-		if !operation.IsRecovered() {
+		if !operation.IsRecovered() || operation.IsInferredPayout(s.shardCount) {
 			continue
 		}
 		operation.Details = new(*operation.Details)
@@ -106,10 +131,14 @@ func (s *State) executeSubstitute(input *block.Body) (*block.Body, error) {
 			operation.Details.Resolved.RefundedAmount = refundedAmounts[operation.GetRefundedPayment()]
 			refundedAmounts[operation.GetRefundedPayment()] += operation.Amount
 		}
+		operation.Details.Resolved.HasLostPayer = body.Format >= block.Format6 && s.hasLostPayer(&operation, substitute.FirstAssets)
 		if err := s.executeRecovered(&operation); err != nil {
 			return nil, err
 		}
 		body.Operations = append(body.Operations, operation)
+	}
+	if err := s.inferPayouts(&body); err != nil {
+		return nil, err
 	}
 	for index := range debts {
 		debts[index].After = s.GetAccount(debts[index].Account.Index(s.shardCount)).Overdrawn
@@ -168,6 +197,15 @@ func (s *State) listDebts(body *block.Body) (debts []block.DebtChange) {
 	return debts
 }
 
+// hasLostPayer reports whether the recovered operation is a payment from an account that firstAssets, the totals before the loss, lack.
+func (s *State) hasLostPayer(operation *block.Operation, firstAssets block.ShardAssets) bool {
+	if operation.GetStage() != block.StageNone || operation.From.IsSystem(s.shardCount) {
+		return false
+	}
+	asset := operation.From.Asset(s.shardCount)
+	return operation.From.Index(s.shardCount) >= asset.GetFirstIndex()+firstAssets.Get(asset).AccountCount
+}
+
 // executeRecovered debits the payer of a surviving credit, whatever its balance, freezes and limits. It modifies operation.Details.
 func (s *State) executeRecovered(operation *block.Operation) error {
 	if operation.Result != block.ResultOK {
@@ -191,7 +229,7 @@ func (s *State) executeRecovered(operation *block.Operation) error {
 	case operation.Kind == block.KindCapture && s.findHoldSlot(details.Target) != 0:
 		s.removeHold(s.findHoldSlot(details.Target), index)
 	default:
-		isCounted = !details.Force
+		isCounted = !details.Force && !details.Resolved.IsHoldCounted
 	}
 	if err != nil {
 		return err
@@ -210,6 +248,43 @@ func (s *State) executeRecovered(operation *block.Operation) error {
 		payer.Serials, s.lastCounterSerial = CounterSerials{}, max(s.lastCounterSerial, details.Resolved.DailySerial, details.Resolved.MonthlySerial)
 	}
 	s.storeAccount(&payer)
+	return nil
+}
+
+// inferPayouts executes and appends a payout for each refund in body whose payment still has an escrow. The refund proves that the
+// escrow has paid that amount, so its return would repay the payer again. It follows the surviving credits of the same escrows.
+func (s *State) inferPayouts(body *block.Body) error {
+	if body.Format < block.Format6 {
+		return nil
+	}
+	var payouts []block.Operation
+	for index := range body.Operations {
+		refund := &body.Operations[index]
+		if refund.Kind != block.KindRefund {
+			continue
+		}
+		slot := s.findHoldSlot(refund.Details.Target)
+		if slot == 0 {
+			continue
+		}
+		open := s.decodeHold(s.getHoldRecord(slot))
+		if !open.isEscrow() {
+			continue
+		}
+		// The refunder of a split may have refunded more than the escrow has left.
+		payout := block.NewInferredPayout(open.key, open.to, block.Leg{To: refund.From, Amount: min(refund.Amount, open.amount)})
+		if err := s.executeRecovered(&payout); err != nil {
+			return err
+		}
+		if _, err := s.creditAccount(refund.From, payout.Amount, true); err != nil {
+			return err
+		}
+		payouts = append(payouts, payout)
+	}
+	body.Operations = append(body.Operations, payouts...)
+	if len(payouts) > 0 && body.Weight() > block.MaxWeight {
+		return fmt.Errorf("%w: %d refunds of lost payouts take the substitute's weight above %d", ErrUndecidable, len(payouts), block.MaxWeight)
+	}
 	return nil
 }
 

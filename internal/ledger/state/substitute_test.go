@@ -121,3 +121,92 @@ func TestRecoveredRefundForbidsTheReturnOfItsPaymentsDiversion(t *testing.T) {
 		}
 	}
 }
+
+// substituteBlocks replaces one block of builder for each element of credits, which that block has sent, and has a follower replay them.
+func substituteBlocks(t *testing.T, builder *state.Builder, format block.Format, credits ...[]block.Credit) {
+	t.Helper()
+	header := builder.Seal().Header
+	follower, loss := builder.State().Clone(), block.Loss{FirstNumber: header.Number + 1, FirstHeight: 3, FirstAssets: builder.State().ListAssets()}
+	for _, sent := range credits {
+		header.Number, header.Format = header.Number+1, format
+		lost := state.LostBlock{Header: &header, Loss: loss, Assets: builder.State().ListAssets()}
+		for index := range sent {
+			lost.Operations = block.AppendRecovered(lost.Operations, &sent[index])
+		}
+		body, err := builder.BuildSubstitute(lost)
+		requireNoError(t, err)
+		decoded, err := block.DecodeBody(body.Encode())
+		requireNoError(t, err)
+		requireNoError(t, follower.ApplyBody(decoded, nil))
+	}
+	if actual := state.NewBuilder(follower, header.ChainID, 0, 0, block.Hash{}).Root(); actual != builder.Root() {
+		t.Fatalf("the follower has root %s, expected %s", actual, builder.Root())
+	}
+}
+
+func TestRecoveredCapturesCountTheirHoldOnce(t *testing.T) {
+	const payer, payee, limit = 65, 2, 1000
+	// Of the limit, the hold takes 600 and the capture of a lost hold 50. Format 5 counts two captures of 100 again.
+	for format, available := range map[block.Format]uint64{block.Format5: 150, block.Format6: 350} {
+		rules, err := new(block.LimitRules).WithProfile(block.Profile{Limits: block.Limits{block.DailyDebitLimit: block.NewLimit(limit)}})
+		requireNoError(t, err)
+		builder := newRichBuilder(4)
+		builder.Configure(state.Settings{Format: format, Rules: rules})
+		builder.OpenBlock(1)
+		hold := builder.Execute(&block.Operation{ID: block.OperationID{1}, Kind: block.KindHold, From: payer, To: payee, Amount: 600}).Key()
+		newCapture := func(id byte, target block.Key, amount uint64) block.Credit {
+			details := &block.Details{Target: target, Resolved: block.Resolved{SendsTarget: true}}
+			return (&block.Operation{Kind: block.KindCapture, ID: block.OperationID{id}, From: payer, Details: details}).NewCredit(payee, amount)
+		}
+		substituteBlocks(t, builder, format,
+			[]block.Credit{newCapture(2, hold, 100), newCapture(3, hold, 100)},
+			[]block.Credit{newCapture(4, hold, 100), newCapture(5, block.Key{From: payer, ID: block.OperationID{9}}, 50)})
+		builder.OpenBlock(2)
+		for index, amount := range []uint64{available, 1} {
+			expected := []block.Result{block.ResultOK, block.ResultExceedsDebitLimit}[index]
+			if actual := builder.Execute(&block.Operation{ID: block.OperationID{10, byte(index)}, From: payer, To: payee, Amount: amount}).Result; actual != expected {
+				t.Errorf("in format %s the payment of %d has the result %s, expected %s", format, amount, actual, expected)
+			}
+		}
+	}
+}
+
+func TestRefundOfALostPayoutIsNotReturnedAgain(t *testing.T) {
+	const payer, merchant, amount = 2, 65, 500
+	for _, test := range []struct {
+		format                           block.Format
+		refunds                          []uint64
+		expectedReturn, expectedShortage uint64
+	}{
+		{block.Format6, []uint64{500}, 0, 0},
+		{block.Format6, []uint64{100, 50}, 350, 0},
+		{block.Format6, []uint64{400, 300}, 0, 200},
+		{block.Format5, []uint64{100}, 500, 100},
+	} {
+		builder := newRichBuilder(4)
+		builder.Configure(state.Settings{Format: test.format})
+		builder.OpenBlock(1)
+		member := block.Operation{ID: block.OperationID{1}, From: payer, To: merchant, Amount: amount, Details: new(block.Details)}
+		member = member.WithStage(block.StageEscrow, 1, block.GroupHash{1}, 64)
+		member.Details.Resolved.Deadline = 10
+		builder.ConsumeSegment(block.InboxSegment{Height: 1, Credits: []block.Credit{member.NewCredit(member.Details.EscrowAccount, amount)}})
+		var credits [][]block.Credit
+		for index, refunded := range test.refunds {
+			details := &block.Details{Target: member.Key(), Resolved: block.Resolved{SendsTarget: true}}
+			refund := block.Operation{Kind: block.KindRefund, ID: block.OperationID{2, byte(index)}, From: merchant, Details: details}
+			credits = append(credits, []block.Credit{refund.NewCredit(payer, refunded)})
+		}
+		substituteBlocks(t, builder, test.format, credits...)
+
+		builder.OpenBlock(20)
+		var returned uint64
+		if builder.ExpireNextHold() {
+			returned = builder.Operations()[1].Amount
+		}
+		shortage := richBalance - builder.GetAccount(block.AccountID(merchant).Index(64)).Balance
+		if returned != test.expectedReturn || shortage != test.expectedShortage {
+			t.Errorf("in format %s, after the refunds %v, the deadline returns %d and the merchant lacks %d, expected %d and %d",
+				test.format, test.refunds, returned, shortage, test.expectedReturn, test.expectedShortage)
+		}
+	}
+}

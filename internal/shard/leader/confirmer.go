@@ -21,6 +21,8 @@ type confirmer struct {
 	arrived, requested, answered, confirmed Confirmation
 	height, confirmedHeight                 block.Height
 	waiting                                 []*request
+	// hasSkippedCredits is set if confirmed has risen while the shard was suspended, and so consumed nothing.
+	hasSkippedCredits bool
 }
 
 func (c *confirmer) isConfirmed(current *call) bool { return current.sequence <= c.confirmed }
@@ -52,10 +54,13 @@ func (c *confirmer) record(confirmation Confirmation, height block.Height, err e
 
 // advance consumes the credits that the newest answer requires, and then calls release for each request that it confirms.
 func (c *confirmer) advance(release func(*request)) {
+	if c.hasSkippedCredits && !c.env.isSuspended() {
+		c.confirmed, c.hasSkippedCredits = 0, false
+	}
 	if c.confirmed == c.answered || !c.sealer.consumeInboxThrough(c.height, c.sealer.admission.weightLimit) {
 		return
 	}
-	c.confirmed, c.confirmedHeight = c.answered, c.height
+	c.confirmed, c.confirmedHeight, c.hasSkippedCredits = c.answered, c.height, c.env.isSuspended()
 	c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool {
 		if !c.isConfirmed(waiting.call) {
 			return false

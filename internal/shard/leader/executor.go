@@ -148,6 +148,9 @@ func (e *executor) runSlice(current *call, first, end int) {
 		e.prefetchOperations(operations)
 	}
 	e.env.MarkCandidates(e.keys[:len(operations)], 0, e.isCandidate[:])
+	if e.env.hasLostBlocks() {
+		e.markLostPayerCandidates(operations)
+	}
 	e.checkCaller(current)
 	held := e.callers[current.queueName]
 	for offset := 0; offset < len(operations); offset++ {
@@ -324,7 +327,7 @@ func (e *executor) requestRead(waiting *request) {
 		e.flushRead()
 	}
 	if e.read == nil {
-		e.read = &Read{Caller: waiting.call.Caller, Number: e.backlog.getCommittedNumber()}
+		e.read = &Read{Caller: waiting.call.Caller, Number: e.backlog.getCommittedNumber(), HasLostBlocks: e.env.hasLostBlocks()}
 		waiting.call.reads = append(waiting.call.reads, e.read)
 	}
 	operation := waiting.getOperation()

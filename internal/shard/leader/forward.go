@@ -40,6 +40,8 @@ type Read struct {
 	Caller     string
 	Number     block.Number
 	Operations []*block.Operation
+	// HasLostBlocks asks the reader to look for each operation under block.NewLostPayerKey too.
+	HasLostBlocks bool
 	// Inputs is for the reader to set, with one element per operation.
 	Inputs []Input
 	// Cancel is for the owner to set, if it can. The leader calls it when the operations time out.
@@ -50,7 +52,8 @@ type Read struct {
 
 // Input is what the store knows about one operation.
 type Input struct {
-	// Recorded is the committed operation with the same key, if any, and Outcome its receipt.
+	// Recorded is the committed operation with the same key, if any, and Outcome its receipt. It may also be a
+	// recovered operation that the request repeats from another payer, with a refusal.
 	Recorded *block.Operation
 	// Outcome with no Recorded is the answer to give because a read failed, or else zero.
 	Outcome receipt.Receipt

@@ -103,6 +103,9 @@ func (e *executor) decideGroup(g *group) progress {
 		return lacking
 	}
 	unifyRefusals(g.members[0].listOperations(), answers)
+	if g.hasRecoveredMember() {
+		markLostMembers(answers)
+	}
 	g.isAnswered = true
 	for position, member := range g.members {
 		answer, payer := answers[position], member.getOperation().From
@@ -122,7 +125,7 @@ func (e *executor) decideGroup(g *group) progress {
 // member has been refused, or its ID has ended already.
 func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.Receipt) progress {
 	current, first, operations := g.members[0].call, g.members[0].index, slices.Clone(g.members[0].listOperations())
-	if slices.ContainsFunc(answers, refusesGroup) || len(fresh) < len(operations) && e.hasForbiddenMember(g) {
+	if slices.ContainsFunc(answers, refusesGroup) || len(fresh) < len(operations) && (e.hasForbiddenMember(g) || g.hasRecoveredMember()) {
 		return e.refuseFreshMembers(current, fresh, answers)
 	}
 	if current.mustWithhold(operations) {

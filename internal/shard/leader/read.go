@@ -4,7 +4,7 @@ package leader
 func (r *Read) Split() []*Read {
 	reads := make([]*Read, len(r.Operations))
 	for index := range reads {
-		reads[index] = &Read{Caller: r.Caller, Number: r.Number, Operations: r.Operations[index : index+1], requests: r.requests[index : index+1]}
+		reads[index] = &Read{Caller: r.Caller, Number: r.Number, HasLostBlocks: r.HasLostBlocks, Operations: r.Operations[index : index+1], requests: r.requests[index : index+1]}
 	}
 	return reads
 }

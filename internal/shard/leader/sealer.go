@@ -355,8 +355,11 @@ func (s *sealer) getBlockCapacity() int {
 	return block.MaxWeight
 }
 
-// listUnconsumedSegments returns the inbox segments that are in no block yet.
+// listUnconsumedSegments returns the inbox segments that are in no block yet, or none while the shard is suspended.
 func (s *sealer) listUnconsumedSegments() []block.InboxSegment {
+	if s.env.isSuspended() {
+		return nil
+	}
 	inbox, consumedHeight := s.env.Inbox, s.builder.State().InboxHeight()
 	return inbox[sort.Search(len(inbox), func(index int) bool { return inbox[index].Height > consumedHeight }):]
 }

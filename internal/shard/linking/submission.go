@@ -167,6 +167,8 @@ func (s *submission) recordUpdate(at target, stage block.Stage, update receipt.U
 		} else if current := &s.steps[at.step]; current.kind == escrowStep && s.steps[current.groupPosition].isStarted { // The repetition has found the payer.
 			s.reportAnswer(at.index, answer.ToUndecided(), true)
 		}
+	case stage == block.StagePayout && answer.Refusal == receipt.RefusalPartlyLost:
+		s.reportAnswer(at.index, answer, true)
 	case answer.IsEscrow, stage == block.StagePayout && !answer.Status.IsPending() && !answer.Status.IsOrdered():
 		s.reportAnswer(at.index, s.members[at.index].answer.ToUndecided(), true)
 	case s.waitingCount > 0 && update.Last && stage < block.StagePayout && answer.Status == receipt.StatusRefused && !answer.Refusal.IsTemporary():

@@ -235,3 +235,10 @@ func TestRemoteMemberThatOnlyItsShardDeniesDoesNotFailItsGroup(t *testing.T) {
 	f.requireRouted("1escrow 2escrow")
 	f.requireAnswers("refused:unavailable,refused:treasury_requires_admin,unknown")
 }
+
+func TestPartlyLostPayoutIsReported(t *testing.T) {
+	f := submit(t, receipt.WaitFinal, []block.AccountID{1, 2})
+	f.finishOperations(escrowed, 1)
+	f.finishOperations(receipt.NewRefused(1, receipt.RefusalPartlyLost), 0, 1)
+	f.requireAnswers("refused:partly_lost,refused:partly_lost")
+}

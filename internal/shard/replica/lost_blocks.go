@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -50,6 +52,32 @@ func (c *committer) discardSupersededBody() bool {
 // endsLostHold reports whether record, the first one under a key, shows that the key is that of a lost hold whose capture has survived.
 func endsLostHold(record store.Record) bool {
 	return record.Operation != nil && record.Operation.IsRecovered() && record.Operation.Kind == block.KindCapture
+}
+
+// findLostPayerRecords refuses each new operation of read that repeats a surviving debit of a lost account, and so would pay it twice.
+func findLostPayerRecords(source *store.Store, shard block.ShardID, read *leader.Read) error {
+	var keys []block.Key
+	var indexes []int
+	for index, operation := range read.Operations {
+		if read.Inputs[index].Recorded == nil {
+			keys, indexes = append(keys, block.NewLostPayerKey(operation.ID)), append(indexes, index)
+		}
+	}
+	return source.FindRecords(keys, func(keyIndex int, record store.Record) {
+		if index := indexes[keyIndex]; record.Operation != nil && record.Operation.IsRepeatedBy(read.Operations[index]) {
+			read.Inputs[index] = leader.Input{Recorded: record.Operation, Outcome: receipt.NewRefused(shard, receipt.RefusalConflict)}
+		}
+	})
+}
+
+// refuseIfPartlyLost sets the outcome of a refund's input if its payment is partly lost. The payee is on this shard, so its credit is
+// among the lost ones, and a rejection would deny a payment that was final.
+func refuseIfPartlyLost(source *store.Store, shard block.ShardID, payment block.Key, input *leader.Input) error {
+	return source.FindRecords([]block.Key{payment}, func(_ int, record store.Record) {
+		if isOwnRecord(record, payment) && record.Operation.IsPartlyLost() {
+			input.Outcome = receipt.NewRefused(shard, receipt.RefusalPartlyLost)
+		}
+	})
 }
 
 // reportSavedBodies sets the fields of report that show whether the replica may still commit further blocks by itself.

@@ -40,11 +40,17 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 			inputs[index].Outcome = receipt.NewRefused(shard, receipt.RefusalPartlyLost)
 		}
 	})
+	if err == nil && read.HasLostBlocks {
+		err = findLostPayerRecords(source, shard, read)
+	}
 	for index := 0; index < len(inputs) && err == nil; index++ {
 		switch operation, input := read.Operations[index], &inputs[index]; {
 		case input.Recorded != nil:
 		case operation.Kind == block.KindRefund:
 			input.Totals, err = source.GetPaymentTotals(operation.GetRefundedPayment(), read.Number)
+			if err == nil && input.Totals.Paid <= input.Totals.Refunded {
+				err = refuseIfPartlyLost(source, shard, operation.Details.Target, input)
+			}
 		case operation.MayInheritFromHold():
 			input.Hold, err = source.FindOperation(operation.Details.Target)
 			input.IsHoldUnreadable = err != nil
