@@ -26,6 +26,7 @@ Two lesser gaps are closed too. A replica saves an ordered body from its memory 
 **Wrong guess.** The first scenario passed without the fix. The replica that found its damage first copied the other holder, whose log had the body, and then served it back. The two must be unable to copy each other.
 
 **Tests.** `TestRepairKeepsTheBodiesOfAProposalInFlight`, also with one holder damaged and the other emptied, and `TestInstallationKeeps…`, with a crash at each write.
-The random seeds now damage any number of a shard's replicas while proposals wait. Without the fix, 5 of 120 seeds lose an ordered block. With it, none of 300 does.
+`TestReplicaSavesAnUnreadableBodyAgainFromItsMemory` and `TestDamagedReplicaSuppliesABodyBeforeItsOwnRepair` show the lesser gaps.
+The random seeds now damage any number of a shard's replicas while proposals wait. Without the fix, 5 of 120 seeds lose an ordered block. With it, none of 600 does.
 
 The new fault changed each seed's trace, and seed 12 then met a gap in the model: a linked group across shards is also rejected if a member raises a hold whose payee has closed. The model now knows that cause.

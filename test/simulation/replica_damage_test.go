@@ -91,41 +91,101 @@ func (s *simulation) failReads(machines []*machine) {
 	}
 }
 
+// pendingProposal is a block that only holders have saved, and whose proposal waits at the paused orderers.
+type pendingProposal struct {
+	*scenario
+	holders []*machine
+	// lookups end with that of the block's transfer.
+	lookups []receipt.Lookup
+	// resume ends the pause and the partition.
+	resume func()
+}
+
+const pendingReference = "pending-transfer"
+
+func startPendingProposal(t *testing.T) pendingProposal {
+	s := startScenario(t, func(p *parameters) { p.shardTuning.Store.ScrubInterval = time.Second })
+	lookups := s.payWithReferences(2)
+	leader := s.findShardLeaders(0)[0]
+	followers := excludeMachines(s.nodes, []*machine{leader})
+	heal := s.blockLinks(followers[1:], []*machine{leader}, 1, 1)
+	transfer := s.newTransfer(2, 4)
+	transfer.Reference = pendingReference
+	leader.node.Submit([]block.Operation{transfer}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+	s.runFor(100 * time.Millisecond)
+	resumeOrderers := s.pause(s.orderers...)
+	s.runFor(time.Second)
+	return pendingProposal{s, []*machine{leader, followers[0]}, append(lookups, receipt.Lookup{Key: transfer.Key()}), func() {
+		resumeOrderers()
+		heal()
+	}}
+}
+
+// damageHolders returns once both have found their damage, and have copied another store if they can.
+func (p pendingProposal) damageHolders(expectedCopyCount int) {
+	// Neither may copy the other's store before that has found its own damage.
+	reconnect := p.blockLinks(p.nodes, p.nodes, 1, 1)
+	for _, m := range p.holders {
+		p.damageDerivedFiles(m, 0)
+	}
+	p.runFor(2 * time.Second)
+	reconnect()
+	p.runFor(2 * time.Second)
+	if count := p.coverage["installing a peer's store"]; count != expectedCopyCount {
+		p.t.Fatalf("%d stores were replaced before the block was ordered, expected %d", count, expectedCopyCount)
+	}
+}
+
+func (p pendingProposal) requireFinalTransfers() {
+	p.requireRecovery()
+	if p.failure == nil {
+		p.requireFinalLookups(p.lookups)
+	}
+}
+
 func TestRepairKeepsTheBodiesOfAProposalInFlight(t *testing.T) {
 	t.Parallel()
 	for name, isFollowerEmptied := range map[string]bool{"both holders are damaged": false, "one is damaged and one emptied": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startScenario(t, func(p *parameters) { p.shardTuning.Store.ScrubInterval = time.Second })
-			lookups := s.payWithReferences(2)
-			leader := s.findShardLeaders(0)[0]
-			followers := excludeMachines(s.nodes, []*machine{leader})
-			heal := s.blockLinks(followers[1:], []*machine{leader}, 1, 1)
-			transfer := s.newTransfer(2, 4)
-			leader.node.Submit([]block.Operation{transfer}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
-			s.runFor(100 * time.Millisecond)
-			resumeOrderers := s.pause(s.orderers...)
-			s.runFor(time.Second)
-			// Neither holder may copy the other's store before that has found its own damage.
-			reconnect := s.blockLinks(s.nodes, s.nodes, 1, 1)
-			s.damageDerivedFiles(leader, 0)
-			s.damageDerivedFiles(followers[0], 0)
-			s.runFor(2 * time.Second)
-			reconnect()
-			s.runFor(2 * time.Second)
-			if count := s.coverage["installing a peer's store"]; count != 2 {
-				t.Fatalf("%d stores were replaced before the block was ordered, expected 2", count)
-			}
+			p := startPendingProposal(t)
+			p.damageHolders(2)
 			// The restart leaves no body in memory.
-			restart := s.crash(s.nodes...)
+			restart := p.crash(p.nodes...)
 			if isFollowerEmptied {
-				followers[0].disk = s.NewDisk()
+				p.holders[1].disk = p.NewDisk()
 			}
-			resumeOrderers()
-			heal()
+			p.resume()
 			restart()
-			s.requireRecovery()
-			s.requireFinalLookups(append(lookups, receipt.Lookup{Key: transfer.Key()}))
+			p.requireFinalTransfers()
 		})
 	}
+}
+
+func TestReplicaSavesAnUnreadableBodyAgainFromItsMemory(t *testing.T) {
+	t.Parallel()
+	p := startPendingProposal(t)
+	for _, m := range p.holders {
+		p.damageText(m, pendingReference)
+	}
+	p.damageHolders(2)
+	p.resume()
+	p.requireFinalTransfers()
+}
+
+func TestDamagedReplicaSuppliesABodyBeforeItsOwnRepair(t *testing.T) {
+	t.Parallel()
+	p := startPendingProposal(t)
+	for _, m := range p.holders {
+		m.disk.IsLow = true // That postpones each copy and rebuild.
+	}
+	p.damageHolders(0)
+	restart := p.crash(p.nodes...)
+	p.holders[1].disk = p.NewDisk()
+	p.resume()
+	restart()
+	p.runUntil(time.Second, p.holders[1].isRunning)
+	p.requireFinality(p.holders[1], []block.ShardID{0})
+	p.holders[0].disk.IsLow = false
+	p.requireFinalTransfers()
 }
