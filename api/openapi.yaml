@@ -3707,8 +3707,8 @@ components:
       properties:
         accounts:
           description: |-
-            If either list has elements, an event is reported only if its payer, a payee or its new account
-             is one of accounts or is on one of shards. A counterparty and the payee of a captured hold count too.
+            If either list has elements, an event is reported only if it names an account that is one of accounts or is on
+             one of shards: in from, to, credits, counterparty, account or escrow_account.
              Each list has at most 8,192 elements.
           items:
             pattern: ^[0-9]+$

@@ -466,8 +466,8 @@ type WatchTransfersRequest struct {
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Without a cursor, the first height to report. The default is the next height to be ordered.
 	FromHeight *uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3,oneof" json:"from_height,omitempty"`
-	// If either list has elements, an event is reported only if its payer, a payee or its new account
-	// is one of accounts or is on one of shards. A counterparty and the payee of a captured hold count too.
+	// If either list has elements, an event is reported only if it names an account that is one of accounts or is on
+	// one of shards: in from, to, credits, counterparty, account or escrow_account.
 	// Each list has at most 8,192 elements.
 	Accounts []uint64 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
 	Shards   []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`

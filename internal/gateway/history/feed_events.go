@@ -47,15 +47,24 @@ func newEventFilter(request *pollardv1.WatchTransfersRequest, shardCount int) (*
 	return filter, nil
 }
 
+// matchesOperation tests exactly the accounts that the operation's event names.
 func (f *eventFilter) matchesOperation(operation *block.Operation) bool {
 	if operation.Result != block.ResultOK && !f.includesRejected {
 		return false
 	}
+	if f.includesAll || f.matchesAccount(operation.From) {
+		return true
+	}
 	details := operation.GetDetails()
 	if operation.HasFundedEscrow() {
-		return f.includesAll || f.matchesAccount(operation.From) || f.matchesAccount(details.EscrowAccount)
+		return f.matchesAccount(details.EscrowAccount)
 	}
-	return f.includesAll || f.matchesAccount(operation.From) || f.matchesAccount(details.EscrowAccount) || f.matchesAccount(operation.To) || f.matchesAccount(details.Resolved.Account) ||
+	if details.Stage == block.StagePayout && f.matchesAccount(details.EscrowAccount) {
+		return true
+	}
+	payee, _ := operation.GetResolvedPayment()
+	showsResolvedAccount := operation.Kind == block.KindCreateAccount || operation.Kind.ConcernsDiversion() && operation.Result == block.ResultOK
+	return f.matchesAccount(payee) || f.matchesAccount(details.Counterparty) || showsResolvedAccount && f.matchesAccount(details.Resolved.Account) ||
 		slices.ContainsFunc(details.Legs, func(leg block.Leg) bool { return f.matchesAccount(leg.To) })
 }
 
