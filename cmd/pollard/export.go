@@ -11,11 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/tools/audit"
 )
 
 var exportColumns = []string{
 	"id", "balance", "incoming", "held", "available", "frozen", "treasury", "closed", "overdrawn", "overdraft_limit", "daily_debit_limit",
-	"monthly_debit_limit", "daily_credit_limit", "monthly_credit_limit", "max_balance", "code", "freeze_cause_bits", "asset",
+	"monthly_debit_limit", "daily_credit_limit", "monthly_credit_limit", "max_balance", "code", "freeze_cause_bits", "asset", "system",
 }
 
 // leadingColumnCount is the number of columns that differ between most accounts.
@@ -40,15 +43,20 @@ The command fails unless each asset's balances less its debts sum to its supply.
 		if err != nil {
 			return err
 		}
+		genesis, err := evidence.DecodeGenesis(chain.GetGenesis())
+		if err != nil {
+			return err
+		}
 		writer := newAccountWriter(command.OutOrStdout(), command.ErrOrStderr(), flags.json)
+		writer.shardCount = int(genesis.GetShardCount())
 		if _, err := ledger.ExportAccounts(command.Context(), &chain.Height, writer.writeAccounts); err != nil {
 			return err
 		}
 		if err := writer.checkSums(chain.GetHeight(), chain.GetSupply()); err != nil {
 			return err
 		}
-		command.PrintErrf("Exported %d accounts at height %d; their balances sum to the supply of %d\n",
-			writer.accountCount, chain.GetHeight(), chain.GetSupply())
+		command.PrintErrf("Exported %d accounts at height %d%s; their balances sum to the supply of %d\n",
+			writer.accountCount-writer.systemCount, chain.GetHeight(), audit.DescribeSystemAccounts(writer.systemCount), chain.GetSupply())
 		return nil
 	})
 	rootCommand.AddCommand(command)
@@ -66,7 +74,9 @@ type accountWriter struct {
 	lastAttributes     accountAttributes
 	lastAttributesText []byte
 
-	accountCount uint64
+	shardCount int
+	// accountCount includes systemCount.
+	accountCount, systemCount uint64
 	// sums has the balances less the debts of each asset. The first account, and so the first element, is of the genesis asset.
 	sums []assetSum
 	// lastSum is the element of the last account.
@@ -101,7 +111,12 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 		if attributes := getAttributes(account); attributes != w.lastAttributes || w.lastAttributesText == nil {
 			w.lastAttributes, w.lastAttributesText = attributes, w.appendAttributes(w.lastAttributesText[:0], account)
 		}
-		buffer = append(buffer, w.lastAttributesText...)
+		// Only a treasury account can be a system account, which saves the others a division.
+		isSystem := account.Treasury && block.AccountID(account.ID).IsSystem(w.shardCount)
+		if isSystem {
+			w.systemCount++
+		}
+		buffer = append(strconv.AppendBool(append(buffer, w.lastAttributesText...), isSystem), w.separators[len(exportColumns)]...)
 		w.getSum(account.Asset).net += account.Balance - account.Overdrawn
 	}
 	w.accountCount += uint64(len(accounts))
@@ -133,7 +148,7 @@ func getAttributes(a *client.Account) accountAttributes {
 	}
 }
 
-// appendAttributes appends the rest of a row. It may read only the fields that getAttributes reads.
+// appendAttributes appends the rest of a row, up to the value of its last column. It may read only the fields that getAttributes reads.
 func (w *accountWriter) appendAttributes(buffer []byte, account *client.Account) []byte {
 	separators := w.separators[leadingColumnCount:]
 	for _, value := range [...]bool{account.Frozen, account.Treasury, account.Closed} {

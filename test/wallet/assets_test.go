@@ -143,7 +143,7 @@ func (a *assetTest) checkRestore() {
 	location, directory := filepath.Join(a.TempDir(), "backup"), filepath.Join(a.TempDir(), "restored")
 	a.cluster.RunCommand(a, "asset", "create", "USD", "--scale=2").RequireSuccess(a)
 	exported := a.cluster.RunCommand(a, "export").RequireSuccess(a)
-	if strings.Count(exported, ",PHP\n") != 9 || strings.Count(exported, ",PTS\n") != 5 {
+	if strings.Count(exported, ",PHP,false\n") != 9 || strings.Count(exported, ",PTS,false\n") != 5 {
 		a.Errorf("the export is %s, expected 9 accounts in PHP and 5 in PTS", exported)
 	}
 	a.cluster.RunCommand(a, "backup", "--to", location).RequireSuccess(a)
@@ -158,7 +158,7 @@ func (a *assetTest) checkRestore() {
 	receipts := a.submit(client.Transfer{From: a.points, To: lost, Amount: 1}, client.Transfer{From: a.issuer, To: created, Amount: 9})
 	a.requireReceipt(receipts[0], client.StatusRejected, "unknown_account", "")
 	a.requireBalance(created, "PTS", 9)
-	if output := a.cluster.RunCommand(a, "export").RequireSuccess(a); strings.Count(output, ",PTS\n") != 6 || !strings.Contains(output, fmt.Sprintf("\n%d,9,", created)) {
+	if output := a.cluster.RunCommand(a, "export").RequireSuccess(a); strings.Count(output, ",PTS,false\n") != 6 || !strings.Contains(output, fmt.Sprintf("\n%d,9,", created)) {
 		a.Errorf("the export is %s, expected 6 accounts in PTS, with 9 in account %d", output, created)
 	}
 	a.cluster.RunCommand(a, "audit").RequireSuccess(a)

@@ -130,7 +130,7 @@ func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 
 	checkLedger := func(l *importedLedger) {
 		l.requireOutput(fmt.Sprintf("receipt 2 %s", paymentID), `to=5 amount=650 caller="child" refunded_amount=0`)
-		l.requireOutput("export", "2,0,0,0,0,false,false,false,50,50,,,,,,0,0,\n", "3,500,0,0,500,false,false,false,0,0,0,,,,,0,0,\n", "5,0,0,0,0,false,false,false,50,0,,,,,,0,0,\n", "7,0,0,0,0,false,false,true,0,0,,,,,,0,0,\n")
+		l.requireOutput("export", "2,0,0,0,0,false,false,false,50,50,,,,,,0,0,,false\n", "3,500,0,0,500,false,false,false,0,0,0,,,,,0,0,,false\n", "5,0,0,0,0,false,false,false,50,0,,,,,,0,0,,false\n", "7,0,0,0,0,false,false,true,0,0,,,,,,0,0,,false\n")
 		l.requireOutput("account create --reference =bob --unique --shard 0", "account=3")
 		l.requireOutput("account find alice leaver", `2        "alice"`, `7        "leaver"`)
 		l.requireSteps([3]string{"admin", "transfer 4 7 1", "account_closed"}, [3]string{"admin", "audit", ""})

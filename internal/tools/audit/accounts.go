@@ -76,6 +76,9 @@ func (a *auditor) compareBalances(ctx context.Context) error {
 	return a.visitAccounts(ctx, "Comparing balances", a.height, func(shard block.ShardID, index uint64, served *client.Account) error {
 		replayed, id := a.shards[shard].builder.GetAccount(index), a.shards[shard].builder.State().GetAccountID(index)
 		expected := describeAccount(id, a.height, replayed, incoming[id], projections[shard].GetExcess(id))
+		if block.IsSystemIndex(index) {
+			a.systemAccountCount++
+		}
 		expected.Generation, expected.Asset = served.Generation, served.Asset
 		if *served != expected {
 			return fmt.Errorf("the cluster serves account %+v, but the blocks give %+v", *served, expected)

@@ -79,7 +79,9 @@ type Report struct {
 	ConsumedCreditCount uint64 `json:"consumed_credit_count"`
 	IncomingCreditCount uint64 `json:"incoming_credit_count"`
 	AccountCount        uint64 `json:"account_count"`
-	Supply              uint64 `json:"supply"`
+	// SystemAccountCount counts the overflow and escrow accounts that have a balance. AccountCount does not.
+	SystemAccountCount uint64 `json:"system_account_count"`
+	Supply             uint64 `json:"supply"`
 	// ProverKeys has each key that signed a proof, in hexadecimal and sorted.
 	ProverKeys []string `json:"prover_keys"`
 	// UnprovenRanges has the blocks whose proofs were lost before a restore. They were re-executed like all others.
@@ -95,15 +97,23 @@ type HeightRange struct {
 	Last  uint64 `json:"last"`
 }
 
+// DescribeSystemAccounts returns the text that follows a count of the other accounts.
+func DescribeSystemAccounts(count uint64) string {
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (and %d of the ledger's overflow and escrow accounts)", count)
+}
+
 func (r *Report) String() string {
 	text := fmt.Sprintf(`Audit passed at height %d, chain hash %s
   %d blocks re-executed under %d valid proofs
   %d operations with unique IDs, %d of them rejected
   %d cross-shard credits consumed exactly once, %d incoming
-  %d balances match the replay and sum to the supply of %d
+  %d balances%s match the replay and sum to the supply of %d
   prover keys: %s`,
 		r.Height, r.ChainHash, r.Height-r.BaseHeight, r.ProofCount, r.OperationCount, r.RejectionCount,
-		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, r.Supply, strings.Join(r.ProverKeys, "\n               "))
+		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, DescribeSystemAccounts(r.SystemAccountCount), r.Supply, strings.Join(r.ProverKeys, "\n               "))
 	if r.BaseHeight > 0 {
 		text += fmt.Sprintf("\n  heights 1 to %d not audited, since blocks among them are lost: the audit starts from the snapshot at that height", r.BaseHeight)
 	}
@@ -117,12 +127,13 @@ func (r *Report) String() string {
 }
 
 type auditor struct {
-	source           Source
-	readOpeningState func(context.Context, block.ShardID) (*state.State, error)
-	base             *Base
-	genesis          *wire.Genesis
-	chainID          block.Hash
-	height           uint64
+	systemAccountCount uint64
+	source             Source
+	readOpeningState   func(context.Context, block.ShardID) (*state.State, error)
+	base               *Base
+	genesis            *wire.Genesis
+	chainID            block.Hash
+	height             uint64
 
 	chain      chainChecker
 	shards     []*shardAuditor
@@ -178,7 +189,7 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 
 func (a *auditor) buildReport() *Report {
 	report := &Report{ChainID: a.chainID.String(), Height: a.height, ChainHash: a.chain.hash.String(), Supply: a.genesis.GetSupply()}
-	report.UnprovenRanges = a.chain.unprovenRanges
+	report.UnprovenRanges, report.SystemAccountCount = a.chain.unprovenRanges, a.systemAccountCount
 	if a.base != nil {
 		report.BaseHeight = uint64(a.base.Chain.View.Height)
 	}
