@@ -42,6 +42,9 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 			if _, ok := syntax.ParseURL(request.GetEndpoint()); !ok {
 				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
 			}
+			if err := s.checkOldNodeIsDispensable(ctx, config, request, &stoppedAddress); err != nil {
+				return err
+			}
 			node := &wire.NodeConfig{Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name), EnrollmentId: id}
 			if !request.GetReplace() {
 				node.Presence = chain.FindNode(config, name).GetPresence()

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/placement"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// maxReplacementPolls take at least two seconds. The command then repeats the call.
+const maxReplacementPolls = 20
+
+// checkOldNodeIsDispensable delays the replacement of a running node under its own name, which revokes it at once, until the other
+// replicas have its blocks. It sets checkedAddress, so that a later attempt does not wait for silent nodes again: see cachedSurvey.
+func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Config, request *pollardv1.RegisterProcessRequest, checkedAddress *string) error {
+	name := request.GetName()
+	old := chain.FindNode(config, name)
+	if !request.GetReplace() || old == nil || chain.IsLost(config, name) || old.GetAddress() == request.GetAddress() || old.GetAddress() == *checkedAddress {
+		return nil
+	}
+	// The view stays the same, so the replicas reach it under load too.
+	view := s.chain.View()
+	for pollCount := 1; ; pollCount++ {
+		reports, err := s.collectReports(ctx)
+		if err != nil {
+			return err
+		}
+		obstacle := placement.FindRevocationObstacle(view, name, reports)
+		if obstacle == "" || pollCount == 1 && !s.isOldNodeRunning(ctx, request) {
+			break
+		} else if pollCount == maxReplacementPolls {
+			return connect.Errorf(connect.CodeUnavailable, "%s still runs at %s, and %s: repeat the command once that has changed, or replace it under a new name",
+				name, old.GetAddress(), obstacle)
+		}
+		s.Sleep(placement.PollInterval)
+	}
+	*checkedAddress = old.GetAddress()
+	return ctx.Err()
+}
+
+// isOldNodeRunning allows for the replacement, which may already answer under that name.
+func (s *Service) isOldNodeRunning(ctx context.Context, request *pollardv1.RegisterProcessRequest) bool {
+	hello := s.node.SurveyProcesses(ctx, []string{request.GetName()})[request.GetName()].Hello
+	return hello != nil && hello.GetAdvertiseAddress() != request.GetAddress()
+}

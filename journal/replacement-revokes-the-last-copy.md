@@ -1,0 +1,15 @@
+# Replacing running nodes under their own names revoked the last copy
+
+**Found by** an independent test of the operator's tools. It replaced a shard's three running nodes one after the other, each under its own name, over a link on which a copy took 3 s. Every command exited 0, and a final payment became unreadable.
+
+**Cause.** A replacement under the same name revokes the old node at once. That is meant for a dead node, but nothing checked that it was dead, or that another replica had its blocks.
+
+**Fix.** While the old node answers, the registration waits until each of its shards has another ready replica with the tip, and none that is still copying. The call gives `unavailable` after 20 polls, and the command repeats it.
+
+Refusing every running node was rejected, since that works today and is safe with ready replicas. A dead node is not checked: its replacement may be what a shard needs to return, and `cluster recover` is the command that checks for a loss.
+
+**What failed.** The first version read the tip anew for each poll. In the test's model of 24 busy shards, the replicas were never all at the tip in 100 attempts. The polls now share one view.
+
+**Cost.** One poll of the replicas for each replacement of a node, which takes 0.5 s if a node is silent.
+
+**Test.** `TestRunningNodeIsNotRevokedWhileItHasTheOnlyCopy`. The finder's script now keeps the payment.
