@@ -139,6 +139,26 @@ var plantedBugs = []plantedBug{
 		},
 		scenario: "OldDiskOfLastOrderer", expected: "chain differs from the one that node-. has followed", flags: stallFlags,
 	},
+	{
+		name:     "RequestOvertakesFinalCredit",
+		edits:    []edit{{"shard/leader/decision.go", "return !e.confirmer.isConfirmed(current) && e.sealer", "return false && e.sealer"}},
+		scenario: "OrderRequests", expected: "was consumed with the diversion",
+	},
+	{
+		name:     "UnorderedStream",
+		edits:    []edit{{"gateway/submission/stream.go", "if !request.GetUnordered() {", "if false {"}},
+		scenario: "OrderRequests", expected: "group in the previous batch awaited",
+	},
+	{
+		name:     "EarlyEscrow",
+		edits:    []edit{{"shard/linking/steps.go", "if sum.delay > maxGroupDelay {", "if false {"}},
+		scenario: "OrderRequests", expected: "rounds before its own",
+	},
+	{
+		name:     "UnvalidatedLink",
+		edits:    []edit{{"gateway/convert/batch.go", "errs[position] = member.Validate()", ""}},
+		scenario: "OrderRequests", expected: "belongs to an invalid group",
+	},
 }
 
 func TestPlantedBugs(t *testing.T) {

@@ -90,6 +90,8 @@ var scenarios = []scenario{
 	{name: "HAProxy", injectFaults: failNodesBehindHAProxy, workersPerProver: 3},
 	{name: "Nginx", injectFaults: failNodesBehindNginx, workersPerProver: 3},
 
+	{name: "OrderRequests", injectFaults: recordOrderCases},
+
 	{name: "SlowProver", injectFaults: throttleProver},
 	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},
 	{name: "PauseProvers", injectFaults: pauseSharedProvers},

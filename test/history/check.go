@@ -137,6 +137,8 @@ func Check(record *Record) *Verdict {
 	c.checkSubmissions()
 	c.checkGroups()
 	c.checkEscrows()
+	c.checkRequestOrder()
+	c.checkEscrowUse()
 	c.checkLookups()
 	c.checkCreations()
 	c.checkReferences()

@@ -129,7 +129,7 @@ func (c *checker) checkSubmissionReceipt(s *submission, receipt *api.Receipt) {
 				return other.request.Kind != api.Kind_KIND_CANCEL && !proto.Equal(other.request, s.request)
 			})
 		}
-		if !isJustified {
+		if !isJustified && !s.expectsGroupRefusal(receipt) {
 			c.reportViolation(RuleRefusal, "%v: request {%v} has the refusal {%v}; the chain has {%v}", s.call, s.request, receipt, event)
 		}
 	case event == nil || s.request.Kind == api.Kind_KIND_CANCEL || event.Transfer.Kind == api.Kind_KIND_CANCEL:

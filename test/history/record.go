@@ -53,6 +53,8 @@ type Call struct {
 	Start, End        time.Duration
 	Request, Response Message `json:",omitzero"`
 	ErrorCode, Error  string  `json:",omitzero"`
+	// PreviousBatchID is that of the batch before this one on its stream, or 0.
+	PreviousBatchID uint64 `json:",omitzero"`
 	// BalanceSum replaces the accounts of a complete export.
 	BalanceSum uint64 `json:",omitzero"`
 	// IsReference marks the blocks and the feed that were read after the cluster had healed.

@@ -29,6 +29,8 @@ func (w *Workload) runWrite(ctx context.Context, node int) {
 		w.useCappedAccount(ctx, node, wait)
 	case percentile < 50:
 		_, _ = w.createTransfers(ctx, node, wait, w.drawBatch()...)
+	case percentile < 52 && w.hasGroupScenarios():
+		drawElement([]func(context.Context, int){w.submitBehindGroup, w.submitDependentGroups, w.submitInvalidGroup})(ctx, node)
 	case percentile < 68:
 		w.submitOnStream(ctx, node, w.drawBatch())
 	case percentile < 70:
@@ -235,30 +237,42 @@ func (w *Workload) resendUntilOrdered(ctx context.Context, transfer *api.Transfe
 	return receipt, err
 }
 
-func (w *Workload) submitOnStream(ctx context.Context, node int, transfers []*api.Transfer) {
-	request := &api.SubmitTransfersRequest{Transfers: transfers, BatchId: rand.Uint64()}
-	call := w.beginCall(node, request)
-	w.observeReceipts(transfers, nil)
+// submitOnStream sends batches on one stream. Each response is recorded as one for each of its batches.
+func (w *Workload) submitOnStream(ctx context.Context, node int, batches ...[]*api.Transfer) {
+	firstID, calls := 1+rand.Uint64()/2, make([]Call, len(batches))
+	for index, transfers := range batches {
+		calls[index] = w.beginCall(node, &api.SubmitTransfersRequest{Transfers: transfers, BatchId: firstID + uint64(index)})
+		if index > 0 {
+			calls[index].PreviousBatchID = firstID + uint64(index-1)
+		}
+		w.observeReceipts(transfers, nil)
+	}
 	stream, err := w.nodes[node].SubmitTransfers(ctx)
 	if err != nil {
 		return
 	}
 	defer stream.Close()
 	// After a failed send, Receive returns the cause.
-	_, _ = stream.Send(request), stream.CloseSend()
+	for _, call := range calls {
+		_ = stream.Send(call.Request.Message.(*api.SubmitTransfersRequest))
+	}
+	_ = stream.CloseSend()
 	for err == nil {
 		var response *api.SubmitTransfersResponse
 		if response, err = stream.Receive(); err != nil {
 			break
 		}
-		w.endCall(call, response, nil)
 		for _, batch := range response.Batches {
+			number := batch.BatchId - firstID
+			w.endCall(calls[number], &api.SubmitTransfersResponse{Batches: []*api.BatchReceipts{batch}}, nil)
 			for position, index := range batch.Indexes {
-				w.observeReceipts(transfers[index:index+1], batch.Receipts[position:])
+				w.observeReceipts(batches[number][index:index+1], batch.Receipts[position:])
 			}
 		}
 	}
-	w.endCall(call, &api.SubmitTransfersResponse{}, ignoreEOF(err))
+	for _, call := range calls {
+		w.endCall(call, &api.SubmitTransfersResponse{}, ignoreEOF(err))
+	}
 }
 
 // spendAfterRead spends all the money that a read through any node has just shown.
