@@ -18,7 +18,9 @@
 
 **Fix.** A lookup that finds such a record reads the member from its payer's shard. That also corrects the lookups of earlier timeouts.
 
-**Still open: the feed** has the event with `KIND_CANCEL`. A response holds whole blocks within 4 MiB, which leaders ensure by weighing each event. A block can time out about 2,000 escrows, and with 64 credits and their texts
-those events alone would exceed that. The coordinator does not know their size, so it would have to assume the largest, and return 30 times fewer escrows in a block, or get the weight in a new field of the escrow.
+The feed does the same from block format 6 on, so that nodes of both releases send the same events. A block with timeouts then needs their payers' shards.
 
-**Test.** `TestLinkedGroupsAcrossShards`, and the history checker's rule for a lookup's transfer.
+**Limit.** A response of the feed holds whole blocks within 4 MiB, and a block can time out about 2,000 escrows of up to 64 credits each. The feed replaces timeouts in order while the block's events stay within that weight, and leaves
+the rest as `KIND_CANCEL`. A plain transfer weighs no more than its timeout, so it is always replaced. To avoid the rest, a coordinator would have to assume the largest member, and return 30 times fewer escrows in a block.
+
+**Tests.** `TestLinkedGroupsAcrossShards`, `TestTimeoutsBecomeTheirMembersWithinTheWeightOfAResponse`, and the history checker's rule for a lookup's transfer.

@@ -271,6 +271,20 @@ func (g *groupTest) checkRestoreWithOpenEscrow() {
 	if shown := records[0].Transfer; shown == nil || shown.Kind != abandoned[1].Kind || shown.To != 7 || shown.Amount != 300 {
 		g.Errorf("the lookup of the expired member has the transfer %+v, expected %+v", shown, abandoned[1])
 	}
+	errFound := errors.New("the feed has the event")
+	watch := &pollardv1.WatchTransfersRequest{FromHeight: &returned.Height, Accounts: []uint64{6}, IncludeRejected: true}
+	err = g.ledger.WatchTransfers(g.Context(), watch, func(response *pollardv1.WatchTransfersResponse) error {
+		if len(response.GetEvents()) == 0 {
+			return nil
+		}
+		if event := response.GetEvents()[0]; event.GetReason() != "expired" || event.GetTransfer().GetTo() != 7 || event.GetTransfer().GetAmount() != 300 {
+			return fmt.Errorf("the first event is {%v}, expected the expired member", event)
+		}
+		return errFound
+	})
+	if !errors.Is(err, errFound) {
+		g.Error(err)
+	}
 	g.requireBalance(6, "PHP", g.openingBalance-10)
 	g.requireBalance(7, "PHP", g.openingBalance+20)
 	g.requireBalance(g.escrow, "PHP", 0)

@@ -41,8 +41,8 @@ const (
 	// Returns amount of the payment payment_id. from is that payment's payee and to is its payer.
 	// The payment is a transfer, a split or a capture. Until it is final, its refund can be rejected as payment_not_found.
 	Kind_KIND_REFUND Kind = 6
-	// Submitted through CancelTransfers. A linked transfer whose escrow has timed out also has this kind in the feed,
-	// with the reason expired. A lookup has the transfer.
+	// Submitted through CancelTransfers. The feed also has this kind, with the reason expired, for a linked transfer whose escrow
+	// timed out before cluster version 6, or in a block whose events would otherwise exceed a response.
 	Kind_KIND_CANCEL Kind = 7
 	// Submitted through FreezeAccounts.
 	Kind_KIND_FREEZE Kind = 8

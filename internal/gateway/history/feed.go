@@ -153,12 +153,7 @@ func (f *feed) sendBlocks(ctx context.Context, last block.Height) error {
 
 // addBlock keeps a response within an event weight of block.MaxWeight, unless one block alone has more.
 func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []byte) error {
-	release, err := admission.AcquireSlot(ctx)
-	if err != nil {
-		return err
-	}
-	list, err := decodeEvents(entry, encodedBody, f.filter, f.getCallerNames())
-	release()
+	list, err := f.listEvents(ctx, entry, encodedBody)
 	if err != nil {
 		return err
 	}
@@ -182,6 +177,26 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 	f.unsent.appendList(list)
 	f.height, f.chainHash = entry.Height, entry.ChainHash
 	return nil
+}
+
+// listEvents decodes a block a second time if it has timeouts of escrows, so that it holds no slot while it reads their members.
+func (f *feed) listEvents(ctx context.Context, entry *block.Entry, encodedBody []byte) (eventList, error) {
+	members := new(expiredMembers)
+	for {
+		release, err := admission.AcquireSlot(ctx)
+		if err != nil {
+			return eventList{}, err
+		}
+		list, err := decodeEvents(entry, encodedBody, f.filter, f.getCallerNames(), members)
+		release()
+		if err != nil || !members.needsRead() {
+			return list, err
+		}
+		list.releaseEvents()
+		if err := members.readFundings(ctx, f.service.ledger); err != nil {
+			return eventList{}, err
+		}
+	}
 }
 
 func isClosure(event *pollardv1.TransferEvent) bool {

@@ -124,12 +124,15 @@ func (l *eventList) releaseEvents() {
 }
 
 // decodeEvents is buildEvents for an encoded body.
-func decodeEvents(entry *block.Entry, encodedBody []byte, filter *eventFilter, names convert.CallerNames) (eventList, error) {
+func decodeEvents(entry *block.Entry, encodedBody []byte, filter *eventFilter, names convert.CallerNames, members *expiredMembers) (eventList, error) {
 	decoder := bodyDecoders.Get().(*block.BodyDecoder)
 	defer bodyDecoders.Put(decoder)
 	body, err := decoder.Decode(encodedBody)
 	if err != nil {
 		return eventList{}, err
+	}
+	if filter.includesRejected {
+		body = members.replaceTimeouts(body)
 	}
 	return buildEvents(entry, body, filter, names), nil
 }

@@ -83,6 +83,14 @@ func (o *Operation) IsEscrowTimeout() bool {
 	return o.Kind == KindCancel && o.GetStage() == StagePayout && o.Result == ResultExpired
 }
 
+// NewExpiredMember returns what an operation with IsEscrowTimeout stands for. funding has funded that escrow.
+func NewExpiredMember(funding *Operation) *Operation {
+	member, details := *funding, *funding.GetDetails()
+	details.Stage, details.Resolved = StagePayout, Resolved{}
+	member.Result, member.Details = ResultExpired, &details
+	return &member
+}
+
 // SpendsFunds reports whether the operation lowers what its payer has available.
 func (o *Operation) SpendsFunds() bool { return o.Kind.SpendsFunds() && o.GetStage() < StagePayout }
 

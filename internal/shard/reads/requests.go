@@ -6,7 +6,7 @@ import (
 )
 
 // ReadOrderedRequests is ReadOrderedOperations with each operation as it was submitted. The record of an escrow's timeout lacks
-// the member's fields, so that on its payer's shard replaces it, with the same result.
+// the member's fields, so that on its payer's shard replaces it.
 func (r *Reader) ReadOrderedRequests(ordered *OrderedKeys, options query.Options, done func([]*block.Operation)) {
 	start := r.loop.Now()
 	r.ReadOrderedOperations(ordered, options, func(operations []*block.Operation) {
@@ -26,7 +26,7 @@ func (r *Reader) ReadOrderedRequests(ordered *OrderedKeys, options query.Options
 		r.ReadOrderedOperations(fundings, options, func(members []*block.Operation) {
 			for position, member := range members {
 				if member != nil {
-					member.Result = block.ResultExpired
+					member = block.NewExpiredMember(member)
 				}
 				operations[indexes[position]] = member
 			}
