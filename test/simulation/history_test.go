@@ -187,7 +187,9 @@ func (s *simulation) replayChain(substitutes map[block.Hash][]byte, lastCheckedH
 		for index := range body.Operations {
 			operation := &body.Operations[index]
 			s.coverage["ordered: "+operation.Kind.String()+" "+operation.Result.String()]++
-			if operation.IsRecovered() {
+			if operation.IsInferredPayout(s.shardCount) {
+				s.coverage["a refund proves a lost payout"]++
+			} else if operation.IsRecovered() {
 				s.coverage[fmt.Sprintf("recovered in stage %d: %s", operation.GetStage(), operation.Kind)]++
 			}
 			if stage := operation.GetStage(); stage != block.StageNone {

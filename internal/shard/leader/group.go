@@ -95,7 +95,7 @@ func (e *executor) decideGroup(g *group) progress {
 	if lacking == decided && len(fresh) > 0 {
 		lacking = e.executeFreshMembers(g, fresh, answers)
 	}
-	if lacking == decided {
+	if lacking == decided && !g.hasRecoveredMember() { // A member that is refused as partly lost gets no record before its deadline.
 		lacking = e.returnEscrows(g, answers)
 	}
 	if lacking != decided {

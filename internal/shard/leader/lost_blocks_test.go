@@ -78,7 +78,7 @@ func TestGroupWithARecoveredMemberReportsNoFailure(t *testing.T) {
 			t.Errorf("%s: the answers are %+v, expected a final one and partly_lost", name, answers)
 		}
 		f.advance(time.Second)
-		if recorded, _ := f.backlog.findPending(group[1].Key()); test.lifetime == 0 && recorded != nil {
+		if recorded, _ := f.backlog.findPending(group[1].Key()); name != "returned escrow" && recorded != nil {
 			t.Errorf("%s: the lost member has a record with the result %s, expected an unused ID", name, recorded.Result)
 		}
 	}
