@@ -15,7 +15,8 @@ A plain payment ahead of the group counts as an eighth of a round: one that over
 | **Fund them within three rounds** | Chosen. Both cases above keep their speed |
 | A longer deadline | A batch of 4,096 groups can take 4,096 rounds, and an abandoned escrow would lock its money as long |
 
-**Not reached: 500 such orders within 10 s.** They are all final now, but take as long as before, four a second at 0.2 s proofs. Three documented rules force that: the first payer's shard decides, a local member runs only
+**Not reached: 500 such orders within 10 s.** They are all final now, but no faster than before: 127 s at 0.2 s proofs with resends every 10 s, and 199 s with resends every 2 s, each in one run on 4 cores of a busy machine.
+Three documented rules force that: the first payer's shard decides, a local member runs only
 with its group, and each payer keeps its order. Order 1's fee cannot enter escrow before order 0 has run, order 1 cannot run before that escrow is final, and order 4's cashback cannot enter escrow before order 1 has run.
 That is two rounds for four orders, and 250 for the batch. Each way out changes what callers rely on, so none was built:
 
@@ -28,6 +29,7 @@ That is two rounds for four orders, and 250 for the batch. Each way out changes 
 **Cost.** A group behind more than 16 unfinished plain payments of its payers in the same batch waits for them before it funds its escrows: one more round each time.
 
 **Still open.** Groups that share a first payer are all funded at once. If that payer overspends in every other one, each rejection takes a round on its shard, and over a minute of those still expires the last groups.
+A resend of a whole batch repeats each finished round in a few milliseconds. With thousands of rounds that could exceed a short timeout, unless the caller leaves out the groups that have ended. That was not run.
 
 **A test depended on the bug.** `OpenEscrows` kept escrows open behind 1,000 slow groups. It now pauses the provers until its call has ended.
 
