@@ -32,6 +32,7 @@ An operation is no longer accepted while both the replicas' majority and the ord
 
 **A test that this uncovered.** `TestCopyBetweenRegionsTakesLargerChunks` failed once the probes had changed the schedule. It failed for 14 of 60 seeds before this change, and for 16 after it.
 In about half, the restarted node had not yet measured the round trip when its download began, and never looked again: that is fixed. In the others the store ended before the scale had reached 8.
-With a history four times as long and the same assertion, none of the 60 fails.
+With a history four times as long and the same assertion, none of the 60 fails. Seed 35 then still shows the first cause without its fix.
 
 **Tests.** `TestStaleLeaderDoesNotReportAnEndedIDAsPending`, `TestNewTransferIsAcceptedWithoutAnOrderingMajority`, the router's `confirmation_test.go`, and a rule for every receipt in the simulation.
+The history checker has that rule too, and finds the planted bug `UnconfirmedPendingReceipt` in the scenario `AskStaleLeaders`.

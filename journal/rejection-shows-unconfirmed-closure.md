@@ -18,3 +18,4 @@ Submissions, streams, lookups and the feed hold those back until the closure is 
 **Cost.** For 11 s after a closure, the first such failure on each node waits for a lookup at every leader. Other receipts cost one comparison.
 
 **Tests.** `TestFailureShowsAClosureOnlyOnceEveryLeaderHasSeenIt` and `TestFeedWithholdsARejectionUntilItsClosureIsConfirmed`.
+The history checker requires that no transfer arrives which was first sent after any response had shown its payee's closure, and finds the planted bug `RejectionShowsClosureEarly`.

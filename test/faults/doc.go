@@ -16,7 +16,7 @@
 //	P2  balance, chain               IsolateLeaders, OldDiskOfLastOrderer
 //	P3  supply, balance, execution   DelayAndCloseConnections, KillAllReplicasOfShard
 //	P4  acceptance, real-time,       PauseLeaders, DelayDeposedLeader, OfferDroppedBlocks, AdoptAfterFaults,
-//	    linearizability              LoseReplies, LoseForwardReply
+//	    linearizability              LoseReplies, LoseForwardReply, AskStaleLeaders
 //	P5  finality, refusal            KillOrderingMajority, IsolateEachOrderer, PauseProvers
 //	P6  backlog                      SlowProver, PauseProvers, PausePinnedProvers
 //	P7  balance, supply              KillEachRole, KillAll

@@ -100,6 +100,20 @@ var plantedBugs = []plantedBug{
 		scenario: "LoseForwardReply", expected: "violations of rule refusal",
 	},
 	{
+		name: "UnconfirmedPendingReceipt",
+		edits: []edit{
+			{"shard/router/confirmation.go", "slot.isConfirmed = slot.isUnproposed", "slot.isConfirmed = current != nil || slot.isUnproposed"},
+		},
+		scenario: "AskStaleLeaders", expected: "is pending, but .* was known to be ordered",
+	},
+	{
+		name: "RejectionShowsClosureEarly",
+		edits: []edit{
+			{"ledger/receipt/receipt.go", "case !r.MayShowClosure():", "case r != nil:"},
+		},
+		scenario: "AskStaleLeaders", expected: "had shown that its payee is closed",
+	},
+	{
 		name: "UnreportedDrop",
 		edits: []edit{
 			{"shard/leader/leader.go", "if lookup.Epoch != 0 && lookup.Epoch < l.env.Epoch", "if false"},

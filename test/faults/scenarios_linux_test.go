@@ -50,6 +50,7 @@ var scenarios = []scenario{
 	{name: "DelayAndCloseConnections", injectFaults: delayAndCloseConnections},
 	{name: "DelayDeposedLeader", injectFaults: delayDeposedLeader},
 	{name: "DelayChainToNode", injectFaults: delayChainToNode},
+	{name: "AskStaleLeaders", injectFaults: askStaleLeaders},
 	{name: "LoseReplies", injectFaults: loseReplies},
 	{name: "LoseForwardReply", injectFaults: loseForwardReply},
 

@@ -140,6 +140,7 @@ func Check(record *Record) *Verdict {
 	c.checkRequestOrder()
 	c.checkEscrowUse()
 	c.checkLookups()
+	c.checkClosures()
 	c.checkCreations()
 	c.checkReferences()
 	c.checkHoldLists()

@@ -115,6 +115,8 @@ func (c *checker) checkSubmissionReceipt(s *submission, receipt *api.Receipt) {
 	key := getKey(s.request)
 	event := c.outcomes[key]
 	switch {
+	case isPending(receipt.Status) && event != nil && event.Height <= c.getKnownHeight(s.call.Start) && !c.record.HasRelease5Nodes:
+		c.reportViolation(RuleRealTime, "%v: receipt {%v} is pending, but {%v} was known to be ordered", s.call, receipt, event)
 	case receipt.Status == api.Status_STATUS_NOT_FOUND:
 		c.reportViolation(RuleProtocol, "%v: a submission has the receipt {%v}", s.call, receipt)
 	case receipt.Status == api.Status_STATUS_REFUSED:

@@ -33,6 +33,22 @@ func (w *Workload) SubmitTransfer(ctx context.Context, node int, wait api.Wait, 
 	return receipts[0], nil
 }
 
+// CloseProbeAccount empties the account of shard 0 with index, which is below ProbeClosureCount, and returns the first receipt of its
+// closure. debit is a payment from that account, and credit one to it from shard 1. Neither has been sent.
+func (w *Workload) CloseProbeAccount(ctx context.Context, node, index int) (closure *api.Receipt, debit, credit *api.Transfer, _ error) {
+	account, other := w.probeClosables[index], w.markerPayers[1]
+	if _, err := w.resendUntilOrdered(ctx, &api.Transfer{Id: newID(), From: account, To: other, Amount: openingBalance}); err != nil {
+		return nil, nil, nil, err
+	}
+	change := &api.FreezeChange{Id: newID(), Account: account}
+	response, err := callUnary(ctx, w.recorder, node, service.CloseAccounts, &api.CloseAccountsRequest{Changes: []*api.FreezeChange{change}, Wait: api.Wait_WAIT_ACCEPTED})
+	w.observeReceipts([]*api.Transfer{{Id: change.Id, From: account}}, response.GetReceipts())
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	return response.Receipts[0], &api.Transfer{Id: newID(), From: account, To: other, Amount: 1}, &api.Transfer{Id: newID(), From: other, To: account, Amount: 1}, nil
+}
+
 // LookUpOldestPayments requires one recorded call to settle up to a page of payments that are known to be ordered.
 func (w *Workload) LookUpOldestPayments(ctx context.Context) error {
 	w.mutex.Lock()

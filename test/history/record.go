@@ -39,6 +39,8 @@ type Record struct {
 	ClosingHeight uint64
 	// OpeningVersion is the cluster version at the start.
 	OpeningVersion uint32
+	// HasRelease5Nodes is for a test of upgrades to set. Such a node can report an ended ID as pending, and show a closure early.
+	HasRelease5Nodes bool `json:",omitzero"`
 	// IsComplete is set once Workload.Finish has read the reference history.
 	IsComplete bool
 	// Calls is ordered by End.

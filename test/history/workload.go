@@ -29,6 +29,8 @@ const (
 	readersPerPair = 2
 	// closableCount is the number of accounts that the workload empties and closes.
 	closableCount = 6
+	// ProbeClosureCount is the number of accounts that a scenario can close.
+	ProbeClosureCount = 3
 	// recentCount is the number of newest operations that are resent, looked up, refunded or captured.
 	recentCount = 96
 	// maxSampledExportAccounts is the size above which the supply is summed only once, at the end.
@@ -44,16 +46,20 @@ var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time
 // processes is not repeatable anyway: the Record is the evidence of a failure.
 type Workload struct {
 	*recorder
-	// accounts, closable, markerPayers and scriptedPayer are Record.Accounts without Record.Pairs, Record.AssetAccounts and Record.CappedAccount.
+	// accounts, closable, markerPayers, scriptedPayer and probeClosables are Record.Accounts without Record.Pairs, Record.AssetAccounts and Record.CappedAccount.
 	accounts, closable []uint64
 	// markerPayers has one account for each shard, which sends only markers.
 	markerPayers []uint64
 	// scriptedPayer belongs to RecordEveryResponse.
 	scriptedPayer uint64
 	probePair     [2]uint64
-	clients       sync.WaitGroup
-	cancel        context.CancelFunc
-	isIdle        atomic.Bool
+	// probeClosables are on shard 0, and belong to CloseProbeAccount.
+	probeClosables []uint64
+	clients        sync.WaitGroup
+	cancel         context.CancelFunc
+	isIdle         atomic.Bool
+	// generation is the greatest in any read. A node that has missed a forced recovery must not call it lost.
+	generation atomic.Pointer[uint32]
 	// feedCursor belongs to the client that follows the feed.
 	feedCursor string
 
@@ -111,8 +117,9 @@ func Start(ctx context.Context, config Config, fundingAccount uint64) (*Workload
 
 func (w *Workload) openAccounts(ctx context.Context) error {
 	shardCount := uint32(min(w.record.ShardCount, maxShards))
-	// These are the probe pair, a pair on one shard, a pair on two, and scriptedPayer.
-	shards := []uint32{0, 1 % shardCount, 0, 0, 1 % shardCount, 2 % shardCount, 0}
+	// These are the probe pair, a pair on one shard, a pair on two, scriptedPayer and probeClosables.
+	shards := slices.Concat([]uint32{0, 1 % shardCount, 0, 0, 1 % shardCount, 2 % shardCount, 0}, make([]uint32, ProbeClosureCount))
+	fixedCount := uint32(len(shards))
 	for index := range shardCount*(1+accountsPerShard) + closableCount {
 		shards = append(shards, index%shardCount)
 		w.progress[index%shardCount] = 0
@@ -136,8 +143,8 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 		}
 		if err == nil {
 			w.record.Accounts, w.record.Pairs = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}, {ids[4], ids[5]}}
-			w.probePair, w.scriptedPayer = w.record.Pairs[0], ids[6]
-			w.markerPayers, w.accounts, w.closable = ids[7:7+shardCount], ids[7+shardCount:count-closableCount], ids[count-closableCount:count]
+			w.probePair, w.scriptedPayer, w.probeClosables = w.record.Pairs[0], ids[6], ids[7:fixedCount]
+			w.markerPayers, w.accounts, w.closable = ids[fixedCount:fixedCount+shardCount], ids[fixedCount+shardCount:count-closableCount], ids[count-closableCount:count]
 		}
 		return err
 	})

@@ -22,12 +22,12 @@ const (
 
 // runRead makes one random read. Failures are in the record, so it returns none.
 func (w *Workload) runRead(ctx context.Context, node int) {
-	height := w.drawHeight()
+	height, generation := w.drawHeight(), w.generation.Load()
 	switch percentile := rand.IntN(100); {
 	case percentile < 35:
 		_, _ = w.getAccounts(ctx, node, &api.GetAccountsRequest{Ids: w.drawAccounts()})
 	case percentile < 50:
-		_, _ = w.getAccounts(ctx, node, &api.GetAccountsRequest{Ids: w.drawAccounts(), Height: &height})
+		_, _ = w.getAccounts(ctx, node, &api.GetAccountsRequest{Ids: w.drawAccounts(), Height: &height, Generation: generation})
 	case percentile < 55:
 		_, _ = w.getAccounts(ctx, node, &api.GetAccountsRequest{Ids: w.drawAccounts(), MinHeight: &height})
 	case percentile < 85:
@@ -52,6 +52,9 @@ func (w *Workload) getAccounts(ctx context.Context, node int, request *api.GetAc
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.height = max(w.height, response.GetHeight())
+	if known := w.generation.Load(); err == nil && (known == nil || response.Generation > *known) {
+		w.generation.Store(new(response.Generation))
+	}
 	return response, err
 }
 

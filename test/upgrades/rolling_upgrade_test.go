@@ -233,6 +233,7 @@ func (u *upgradeTest) checkLoads(checker string) {
 	defer cancel()
 	record, err := u.workload.Finish(ctx)
 	harness.RequireNoError(t, err)
+	record.HasRelease5Nodes = u.earlierVersion <= version.V5
 	recordPath := filepath.Join(t.TempDir(), "history.json.gz")
 	harness.RequireNoError(t, record.Save(recordPath))
 	verdict := harness.RunBinary(t, checker, "-check-only", "-record", recordPath).RequireSuccess(t)
