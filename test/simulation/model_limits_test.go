@@ -23,6 +23,8 @@ type debitHistory struct {
 type countedDebit struct {
 	executedAt, orderedAt block.Timestamp
 	amount                uint64
+	// isExempt is set for each kind of limit that did not apply to the debit, from block.Format6 on.
+	isExempt [block.DebitLimitKindCount]bool
 }
 
 func (m *model) getLimits(id block.AccountID) block.Limits {
@@ -63,7 +65,7 @@ func (m *model) getSum(id block.AccountID, kind block.LimitKind, now block.Times
 	for _, offset := range []block.UTCOffset{counter.Period.Offset, m.getShard(id).rules.GetOffset()} {
 		current, lateSum := getPeriodUnder(offset, kind, now), uint64(0)
 		for _, debit := range m.debitHistories[id].debits {
-			if getPeriodUnder(offset, kind, debit.orderedAt) == current && getPeriodUnder(offset, kind, debit.executedAt) != current {
+			if !debit.isExempt[kind] && getPeriodUnder(offset, kind, debit.orderedAt) == current && getPeriodUnder(offset, kind, debit.executedAt) != current {
 				lateSum += debit.amount
 			}
 		}
@@ -128,7 +130,11 @@ func (m *model) countDebit(entry *block.Entry, operation *block.Operation) {
 		}
 	}
 	history := m.debitHistories[operation.From]
-	history.debits = append(slices.Clip(history.debits), countedDebit{entry.Header.Timestamp, entry.Timestamp, amount})
+	debit := countedDebit{executedAt: entry.Header.Timestamp, orderedAt: entry.Timestamp, amount: amount}
+	for _, kind := range debitLimits {
+		debit.isExempt[kind] = entry.Header.Format >= block.Format6 && m.getLimits(operation.From)[kind] == 0
+	}
+	history.debits = append(slices.Clip(history.debits), debit)
 	m.debitHistories[operation.From] = history
 }
 

@@ -257,7 +257,7 @@ func (m *model) countRecovered(entry *block.Entry, recovered *block.Operation) {
 	history = m.debitHistories[recovered.From]
 	history.debits = debits
 	if recovered.Kind != block.KindCapture {
-		history.debits = append(debits, countedDebit{entry.Header.Timestamp, entry.Timestamp, recovered.Amount})
+		history.debits = append(debits, countedDebit{executedAt: entry.Header.Timestamp, orderedAt: entry.Timestamp, amount: recovered.Amount})
 	}
 	m.debitHistories[recovered.From] = history
 }

@@ -48,6 +48,9 @@ type ResolvedFields struct {
 	Shortfall uint64
 	// IsForced marks the credit of a forced payment, to which no incoming limit applies.
 	IsForced bool
+	// UncountedLimits has the bit 1<<kind for each debit counter of the payer that has a sum, but no limit, and so has not counted
+	// this debit. It needs Format6.
+	UncountedLimits uint8
 	// IsRecovered marks an operation of a substitute.
 	IsRecovered bool
 	// IsHoldCounted marks a recovered capture whose hold an earlier one has ended. The debit counters have kept that hold.
@@ -148,6 +151,10 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 29, name: "closed_payee", limit: math.MaxUint64, kinds: remoteKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.ClosedPayee },
+	},
+	{
+		tag: 60, name: "uncounted_limits", limit: 1<<DebitLimitKindCount - 1, kinds: paymentKinds&^(1<<KindCapture) | 1<<KindAdjustHold, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.UncountedLimits },
 	},
 	{
 		tag: 110, name: "recovered", kinds: allKinds, audience: audienceAudit,

@@ -39,8 +39,11 @@ func (s *State) changeHold(operation *block.Operation, index uint64, resolved *b
 	}
 	if amount := computeRemainder(operation, target.amount); amount <= changed.amount {
 		changed.releaseAmount(&payer.Account, changed.amount-amount)
-	} else if result := s.increaseHold(&changed, &payer, amount-changed.amount); result != block.ResultOK {
-		return result, nil
+	} else {
+		if result := s.increaseHold(&changed, &payer, amount-changed.amount); result != block.ResultOK {
+			return result, nil
+		}
+		resolved.UncountedLimits = s.findUncountedLimits(&payer)
 	}
 	payer.Held += changed.amount - target.amount
 	if !s.debitAccount(&payer, captured) {

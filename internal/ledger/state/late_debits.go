@@ -10,7 +10,7 @@ import "github.com/pollard-pay/pollard/internal/ledger/block"
 type OrderedPeriod struct {
 	Cycle block.Cycle
 	Start block.Timestamp
-	// LateDebits also has payers without a limit.
+	// LateDebits omits what block.ResolvedFields.UncountedLimits marks. It also has payers without a limit.
 	LateDebits block.LateDebits
 }
 
@@ -27,8 +27,14 @@ func (p *OrderedPeriod) AddBlock(orderingTime block.Timestamp, body *block.Body)
 	if body.Timestamp >= p.Start {
 		return
 	}
+	kind := block.DailyDebitLimit
+	if p.Cycle.IsMonthly {
+		kind = block.MonthlyDebitLimit
+	}
 	for index := range body.Operations {
-		if operation := &body.Operations[index]; operation.Result == block.ResultOK && isSubjectToLimits(operation) && operation.GetSpentAmount() != 0 {
+		operation := &body.Operations[index]
+		isCounted := operation.Result == block.ResultOK && isSubjectToLimits(operation) && operation.GetDetails().Resolved.UncountedLimits&(1<<kind) == 0
+		if isCounted && operation.GetSpentAmount() != 0 {
 			p.AddLateDebit(operation.From, operation.GetSpentAmount())
 		}
 	}
@@ -40,6 +46,17 @@ func (p *OrderedPeriod) AddLateDebit(payer block.AccountID, amount uint64) {
 		p.LateDebits = make(block.LateDebits)
 	}
 	p.LateDebits[payer] = min(p.LateDebits[payer]+amount, block.MaxAmount)
+}
+
+// findUncountedLimits returns block.ResolvedFields.UncountedLimits for a debit of payer. A counter without a sum needs no mark:
+// whatever it counts afterwards is late if this debit is, and getSum returns no more than that.
+func (s *State) findUncountedLimits(payer *accountUpdate) (mask uint8) {
+	for kind := range block.DebitLimitKindCount {
+		if payer.Counters[kind].Sum > 0 && s.settings.Format >= block.Format6 && payer.findLimits(payer.asset, s.rules, new(block.Limits))[kind] == 0 {
+			mask |= 1 << kind
+		}
+	}
+	return mask
 }
 
 // LateDebitSource supplies late debits to a Builder.

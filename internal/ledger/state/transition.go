@@ -147,6 +147,7 @@ func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err e
 // completeRejection runs for each rejected operation, after its effects are undone.
 func (s *State) completeRejection(rejected *block.Operation, resolved *block.Resolved) error {
 	resolved.Shortfall = 0 // Its evidence would show the payer's funds.
+	resolved.UncountedLimits = 0
 	s.copyAsOfHeight(rejected, resolved)
 	return s.returnEscrow(rejected, resolved)
 }
@@ -276,6 +277,7 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 		if result := s.authorizeDebit(&payer, operation.From, amount); result != block.ResultOK {
 			return result, nil
 		}
+		resolved.UncountedLimits = s.findUncountedLimits(&payer)
 	}
 	if operation.Kind == block.KindHold {
 		payer.Held += operation.Amount

@@ -284,20 +284,55 @@ func TestDebitIsLateUnderANewOffsetThatEndsThePeriodEarlier(t *testing.T) {
 	}
 }
 
-// A debit runs without a limit and after a change of the offset. It is late only under the offset with which the earlier sum of 5 ends.
-func TestDebitWithoutALimitIsLateUnderTheOffsetOfTheEndedSum(t *testing.T) {
-	for amount, expectedRemainder := range map[uint64]uint64{3: 97, 70: 95} {
-		f := newMonthEndFixture(t, 0, block.DailyDebitLimit)
-		rules, err := chain.GetLimitRules(f.env.View.Config).WithProfile(block.Profile{})
-		if err != nil {
-			t.Fatal(err)
+// removeProfile leaves account 2 without a limit, and with its sums.
+func (f *fixture) removeProfile() {
+	rules, err := chain.GetLimitRules(f.env.View.Config).WithProfile(block.Profile{})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.orderRules(rules)
+}
+
+// With the offset +08:00, the debit is late only under the offset with which the earlier sum of 5 ends.
+func TestLateDebitWithoutALimitDoesNotCount(t *testing.T) {
+	for kind := range block.DebitLimitKindCount {
+		for _, offset := range []block.UTCOffset{0, 8 * 60} {
+			for _, amount := range []uint64{3, 70} {
+				t.Run(fmt.Sprintf("%s,%s,%d", kind, offset, amount), func(t *testing.T) {
+					f := newMonthEndFixture(t, 0, kind)
+					f.removeProfile()
+					f.orderOffset(offset)
+					f.orderLateDebit(amount)
+					f.orderProfile(kind, 100)
+					f.advance(2 * BlockInterval)
+					f.orderBacklog()
+					f.requireRemainderAfterReads(100)
+				})
+			}
 		}
-		f.orderRules(rules)
-		f.orderOffset(8 * 60)
-		f.orderLateDebit(amount)
-		f.orderProfile(block.DailyDebitLimit, 100)
-		f.advance(2 * BlockInterval)
-		f.orderBacklog()
-		f.requireRemainderAfterReads(expectedRemainder)
+	}
+}
+
+func TestLateDebitCountsOnlyAgainstTheLimitThatApplied(t *testing.T) {
+	for applied := range block.DebitLimitKindCount {
+		for later := range block.DebitLimitKindCount {
+			t.Run(fmt.Sprintf("%s,%s", applied, later), func(t *testing.T) {
+				f := newMonthEndFixture(t, 0, block.DailyDebitLimit, block.MonthlyDebitLimit)
+				f.removeProfile()
+				f.orderProfile(applied, 100)
+				f.advance(2 * BlockInterval)
+				f.orderBacklog()
+				f.orderLateDebit(70)
+				f.removeProfile()
+				f.orderProfile(later, 100)
+				f.advance(2 * BlockInterval)
+				f.orderBacklog()
+				if later == applied {
+					f.requireRemainderAfterReads(30)
+				} else {
+					f.requireRemainderAfterReads(100)
+				}
+			})
+		}
 	}
 }
