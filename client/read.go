@@ -23,7 +23,9 @@ type Account struct {
 	Balance uint64
 	// Incoming is final, spendable money from other shards that the account's shard has not yet consumed.
 	Incoming uint64
-	// Held is the sum of the open holds, and Available is Balance less Held and less what a limit will divert of Incoming, or 0.
+	// PendingOverflow is the part of Incoming that a limit will divert. Balance and Overdrawn count it until then.
+	PendingOverflow uint64
+	// Held is the sum of the open holds, and Available is Balance less Held and PendingOverflow, or 0.
 	Held, Available uint64
 	// Overdrawn is what the account owes. Balance is then 0.
 	Overdrawn, OverdraftLimit uint64
@@ -53,7 +55,8 @@ func newAccount(account *pollardv1.Account, height uint64, generation uint32) Ac
 		ID: account.Id, Asset: account.Asset, Height: height, Generation: generation, Balance: account.Balance, Incoming: account.Incoming,
 		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
 		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, Code: uint16(account.Code), OverflowAccount: account.OverflowAccount,
-		DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay, MonthlyDebits: account.MonthlyDebits, MonthlyDebitsMonth: account.MonthlyDebitsMonth,
+		PendingOverflow: account.PendingOverflow,
+		DailyDebits:     account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay, MonthlyDebits: account.MonthlyDebits, MonthlyDebitsMonth: account.MonthlyDebitsMonth,
 		DailyCredits: account.DailyCredits, DailyCreditsDay: account.DailyCreditsDay, MonthlyCredits: account.MonthlyCredits, MonthlyCreditsMonth: account.MonthlyCreditsMonth,
 	}
 	result.SetLimits(Limits{account.DailyDebitLimit, account.MonthlyDebitLimit, account.DailyCreditLimit, account.MonthlyCreditLimit, account.MaxBalance})
@@ -74,7 +77,8 @@ func (a Account) ToProto() *pollardv1.Account {
 		Closed: a.Closed, Overdrawn: a.Overdrawn, OverdraftLimit: a.OverdraftLimit, Code: uint32(a.Code), FreezeCauses: a.FreezeCauses.ListCauses(),
 		DailyDebitLimit: limits.DailyDebitLimit, MonthlyDebitLimit: limits.MonthlyDebitLimit,
 		DailyCreditLimit: limits.DailyCreditLimit, MonthlyCreditLimit: limits.MonthlyCreditLimit, MaxBalance: limits.MaxBalance, OverflowAccount: a.OverflowAccount,
-		DailyDebits: a.DailyDebits, DailyDebitsDay: a.DailyDebitsDay, MonthlyDebits: a.MonthlyDebits, MonthlyDebitsMonth: a.MonthlyDebitsMonth,
+		PendingOverflow: a.PendingOverflow,
+		DailyDebits:     a.DailyDebits, DailyDebitsDay: a.DailyDebitsDay, MonthlyDebits: a.MonthlyDebits, MonthlyDebitsMonth: a.MonthlyDebitsMonth,
 		DailyCredits: a.DailyCredits, DailyCreditsDay: a.DailyCreditsDay, MonthlyCredits: a.MonthlyCredits, MonthlyCreditsMonth: a.MonthlyCreditsMonth,
 	}
 }

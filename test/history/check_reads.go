@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // mayPrecedeVersion5 reports whether a node can have answered a read at height before version 5 was active. No node of the
@@ -44,6 +45,10 @@ func (c *checker) checkBalances() {
 			if key.account == c.record.CappedAccount {
 				// The account has no hold and no debt.
 				expected.Available, expected.Balance = min(expected.Balance, cappedBalance), min(expected.Balance, cappedBalance+expected.Incoming)
+				// A node of the previous release lacks the field.
+				if account.PendingOverflow != 0 || c.record.OpeningVersion >= version.V6 {
+					expected.PendingOverflow = expected.Balance - expected.Available
+				}
 			}
 			if mayBeFromVersion4 && len(account.FreezeCauses) == 0 {
 				expected.FreezeCauses = nil // A node of the previous release lists none.

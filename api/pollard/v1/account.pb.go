@@ -34,7 +34,7 @@ type Account struct {
 	Incoming uint64 `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The sum of the account's open holds.
 	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// balance - held, less the part of incoming that a limit will divert, and never below 0. A payment may also use overdraft_limit.
+	// balance - held, less pending_overflow, and never below 0. A payment may also use overdraft_limit.
 	Available uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	// True while freeze_causes has an element.
 	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
@@ -54,8 +54,8 @@ type Account struct {
 	// such as 2030-01. The credits leave out incoming.
 	// An amount counts only while a limit of its kind applies. Removing the account's own limit clears the sum, unless its
 	// profile has that limit too. A credit counts when the payee's shard consumes it, and a debit when it is executed. A debit
-	// that is ordered in a later day or month counts there too, up to the earlier sum, even if the account had no limit when it
-	// ran; such a hold can stay in the later sum after it has ended. So an account's first debit of a period waits for up to 3 s
+	// that is ordered in a later day or month counts there too, up to the earlier sum;
+	// such a hold can stay in the later sum after it has ended. So an account's first debit of a period waits for up to 3 s
 	// until its shard's earlier blocks are ordered. After a change of leader or of the UTC offset it also needs the period's
 	// first blocks, which may be in the history location.
 	DailyDebits         uint64 `protobuf:"varint,11,opt,name=daily_debits,json=dailyDebits,proto3" json:"daily_debits,omitempty"`
@@ -75,6 +75,8 @@ type Account struct {
 	FreezeCauses []uint32 `protobuf:"varint,15,rep,packed,name=freeze_causes,json=freezeCauses,proto3" json:"freeze_causes,omitempty"`
 	// The account that gets what exceeds this one's incoming limits. Only GetAccounts sets it, from cluster version 5 on.
 	OverflowAccount uint64 `protobuf:"varint,26,opt,name=overflow_account,json=overflowAccount,proto3" json:"overflow_account,omitempty"`
+	// The part of incoming that a limit will divert. balance and overdrawn count it until then.
+	PendingOverflow uint64 `protobuf:"varint,27,opt,name=pending_overflow,json=pendingOverflow,proto3" json:"pending_overflow,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Account) GetFreezeCauses() []uint32 {
 func (x *Account) GetOverflowAccount() uint64 {
 	if x != nil {
 		return x.OverflowAccount
+	}
+	return 0
+}
+
+func (x *Account) GetPendingOverflow() uint64 {
+	if x != nil {
+		return x.PendingOverflow
 	}
 	return 0
 }
@@ -2199,7 +2208,7 @@ var File_pollard_v1_account_proto protoreflect.FileDescriptor
 const file_pollard_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/account.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\xc6\b\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\xf1\b\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x1a\n" +
@@ -2229,7 +2238,8 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x05asset\x18( \x01(\tR\x05asset\x12\x12\n" +
 	"\x04code\x18\x0e \x01(\rR\x04code\x12#\n" +
 	"\rfreeze_causes\x18\x0f \x03(\rR\ffreezeCauses\x12)\n" +
-	"\x10overflow_account\x18\x1a \x01(\x04R\x0foverflowAccountB\x14\n" +
+	"\x10overflow_account\x18\x1a \x01(\x04R\x0foverflowAccount\x12)\n" +
+	"\x10pending_overflow\x18\x1b \x01(\x04R\x0fpendingOverflowB\x14\n" +
 	"\x12_daily_debit_limitB\x16\n" +
 	"\x14_monthly_debit_limitB\x15\n" +
 	"\x13_daily_credit_limitB\x17\n" +

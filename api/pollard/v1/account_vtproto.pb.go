@@ -59,6 +59,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.PendingOverflow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingOverflow))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.OverflowAccount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverflowAccount))
 		i--
@@ -743,6 +750,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.OverflowAccount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverflowAccount))
+	}
+	if m.PendingOverflow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingOverflow))
 	}
 	l = len(m.Asset)
 	if l > 0 {
@@ -1551,6 +1561,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OverflowAccount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingOverflow", wireType)
+			}
+			m.PendingOverflow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingOverflow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

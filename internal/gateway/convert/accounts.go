@@ -12,7 +12,7 @@ import (
 func BuildAccount(result query.AccountResult, assets chain.Assets, shardCount int) *pollardv1.Account {
 	account := &pollardv1.Account{
 		Asset: assets.Get(result.ID.Asset(shardCount)).GetCode(),
-		Id:    uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
+		Id:    uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held, PendingOverflow: result.Excess,
 		Available: result.GetAvailableWithout(result.Excess), Frozen: result.IsFrozen(), Treasury: result.Treasury, Closed: result.Closed,
 		Overdrawn: result.Overdrawn, OverdraftLimit: result.OverdraftLimit, Code: uint32(result.Code), FreezeCauses: result.FreezeCauses.ListCauses(),
 	}

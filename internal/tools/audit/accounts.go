@@ -8,6 +8,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // newOpeningStateReader returns a function that rebuilds a shard's opening state from the genesis and the source.
@@ -80,6 +82,9 @@ func (a *auditor) compareBalances(ctx context.Context) error {
 			a.systemAccountCount++
 		}
 		expected.Generation, expected.Asset = served.Generation, served.Asset
+		if served.PendingOverflow == 0 && chain.GetActiveVersion(a.chain.policy) < version.V6 {
+			expected.PendingOverflow = 0 // A node of the previous release lacks the field.
+		}
 		if *served != expected {
 			return fmt.Errorf("the cluster serves account %+v, but the blocks give %+v", *served, expected)
 		}
@@ -110,7 +115,7 @@ func describeAccount(id block.AccountID, height uint64, account state.Account, i
 	described := client.Account{
 		ID: uint64(id), Height: height, Balance: account.Balance, Overdrawn: account.Overdrawn, Incoming: incoming, Held: account.Held,
 		Available: account.GetAvailableWithout(excess), Frozen: account.IsFrozen(), Treasury: account.Treasury, Closed: account.Closed,
-		OverdraftLimit: account.OverdraftLimit, Code: account.Code, FreezeCauses: account.FreezeCauses,
+		OverdraftLimit: account.OverdraftLimit, Code: account.Code, FreezeCauses: account.FreezeCauses, PendingOverflow: excess,
 	}
 	if account.IsShort() {
 		return described
