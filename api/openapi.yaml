@@ -181,7 +181,7 @@ components:
           title: asset
           type: string
         available:
-          description: balance - held, less the part of incoming that a limit will divert, and never below 0. A payment may also use overdraft_limit.
+          description: balance - held, less pending_overflow, and never below 0. A payment may also use overdraft_limit.
           pattern: ^[0-9]+$
           title: available
           type: string
@@ -221,8 +221,8 @@ components:
              such as 2030-01. The credits leave out incoming.
              An amount counts only while a limit of its kind applies. Removing the account's own limit clears the sum, unless its
              profile has that limit too. A credit counts when the payee's shard consumes it, and a debit when it is executed. A debit
-             that is ordered in a later day or month counts there too, up to the earlier sum, even if the account had no limit when it
-             ran; such a hold can stay in the later sum after it has ended. So an account's first debit of a period waits for up to 3 s
+             that is ordered in a later day or month counts there too, up to the earlier sum;
+             such a hold can stay in the later sum after it has ended. So an account's first debit of a period waits for up to 3 s
              until its shard's earlier blocks are ordered. After a change of leader or of the UTC offset it also needs the period's
              first blocks, which may be in the history location.
           pattern: ^[0-9]+$
@@ -297,6 +297,11 @@ components:
           description: The account that gets what exceeds this one's incoming limits. Only GetAccounts sets it, from cluster version 5 on.
           pattern: ^[0-9]+$
           title: overflow_account
+          type: string
+        pendingOverflow:
+          description: The part of incoming that a limit will divert. balance and overdrawn count it until then.
+          pattern: ^[0-9]+$
+          title: pending_overflow
           type: string
         treasury:
           description: Only a token with the treasury scope may debit a treasury account.
@@ -835,6 +840,18 @@ components:
           type: string
       title: DebtChange
       type: object
+    pollard.v1.EndedUtcOffset:
+      additionalProperties: false
+      description: EndedUtcOffset is a UTC offset that applied until the ledger time ended_at.
+      properties:
+        endedAt:
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+          title: ended_at
+        utcOffset:
+          title: utc_offset
+          type: string
+      title: EndedUtcOffset
+      type: object
     pollard.v1.Entry:
       additionalProperties: false
       description: Entry is one change of an account's balance. A split has one entry per credit on each side.
@@ -1298,6 +1315,12 @@ components:
       additionalProperties: false
       description: The read is linearizable. It may show a change whose call has not yet returned.
       properties:
+        endedUtcOffsets:
+          description: The offsets that were replaced from cluster version 6 on, oldest first. A date begins when the offset in force first reaches it.
+          items:
+            $ref: '#/components/schemas/pollard.v1.EndedUtcOffset'
+          title: ended_utc_offsets
+          type: array
         profiles:
           description: In ascending order of asset and code.
           items:

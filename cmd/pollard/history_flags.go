@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
@@ -37,43 +36,6 @@ func (v *optionalHeightValue) String() string { return "" }
 func (v *optionalHeightValue) Set(text string) error {
 	v.height = new(uint64)
 	return (*decimalValue)(v.height).Set(text)
-}
-
-// periodValue is a flag that takes a time bound, which covers the whole unit in which it is written.
-type periodValue struct {
-	syntax.Period
-	// isDate is set while Period is a UTC day that has yet to become the ledger's.
-	isDate bool
-}
-
-func (v *periodValue) isSet() bool    { return v.Length != 0 }
-func (v *periodValue) Type() string   { return "time" }
-func (v *periodValue) String() string { return "" }
-
-func (v *periodValue) Set(text string) error {
-	period, ok := syntax.ParsePeriod(text)
-	if !ok {
-		return errors.New("expected a date such as 2030-01-31, or a time with its offset such as 2030-01-31T12:00:00+01:00")
-	}
-	v.Period, v.isDate = period, period.Length == syntax.Day
-	return nil
-}
-
-// applyUTCOffset makes a date the day of that name in the ledger's time zone.
-func (v *periodValue) applyUTCOffset(ctx context.Context, ledger *client.Client) error {
-	if !v.isDate {
-		return nil
-	}
-	response, err := ledger.GetLimitProfiles(ctx)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil // The previous release has no offset.
-	}
-	if err != nil {
-		return err
-	}
-	offset, err := block.ParseUTCOffset(response.GetUtcOffset())
-	v.Start, v.isDate = v.Start.Add(-time.Duration(offset)*time.Minute), false
-	return err
 }
 
 // hashValue is a flag that takes a hash in hexadecimal.
@@ -113,8 +75,8 @@ func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Clien
 	if err := f.until.applyUTCOffset(command.Context(), ledger); err != nil {
 		return nil, err
 	}
+	height, err := f.until.waitForHeight(command.Context(), ledger, syntax.Period.GetLastInstant)
 	end := f.until.GetLastInstant().UTC()
-	height, err := waitForFinalHeight(command.Context(), ledger, end)
 	if errors.Is(err, errFutureTime) {
 		return nil, fmt.Errorf("--until ends at %s, which %w, so the result would be incomplete: omit --until to include everything so far",
 			end.Format(time.RFC3339Nano), err)

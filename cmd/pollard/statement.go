@@ -19,6 +19,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvoutput"
 )
 
@@ -108,8 +109,8 @@ func resolveFirstHeight(ctx context.Context, ledger *client.Client, since period
 	start := fmt.Sprint("--from-height ", request.GetFromHeight())
 	// No block precedes the year 1970, and the API refuses a time before the year 1.
 	if since.isSet() && since.Start.Unix() > 0 {
+		previousHeight, err := since.waitForHeight(ctx, ledger, func(period syntax.Period) time.Time { return period.Start.Add(-time.Nanosecond) })
 		start = "--since " + since.Start.Format(time.RFC3339Nano)
-		previousHeight, err := waitForFinalHeight(ctx, ledger, since.Start.Add(-time.Nanosecond))
 		request.FromHeight = previousHeight + 1
 		if errors.Is(err, errFutureTime) && request.Height == nil {
 			request.Height = &previousHeight

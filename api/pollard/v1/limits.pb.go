@@ -9,6 +9,7 @@ package pollardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -315,9 +316,11 @@ type GetLimitProfilesResponse struct {
 	// In ascending order of asset and code.
 	Profiles []*LimitProfile `protobuf:"bytes,1,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	// Where days and months begin, such as +08:00.
-	UtcOffset     string `protobuf:"bytes,2,opt,name=utc_offset,json=utcOffset,proto3" json:"utc_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UtcOffset string `protobuf:"bytes,2,opt,name=utc_offset,json=utcOffset,proto3" json:"utc_offset,omitempty"`
+	// The offsets that were replaced from cluster version 6 on, oldest first. A date begins when the offset in force first reaches it.
+	EndedUtcOffsets []*EndedUtcOffset `protobuf:"bytes,3,rep,name=ended_utc_offsets,json=endedUtcOffsets,proto3" json:"ended_utc_offsets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetLimitProfilesResponse) Reset() {
@@ -364,6 +367,66 @@ func (x *GetLimitProfilesResponse) GetUtcOffset() string {
 	return ""
 }
 
+func (x *GetLimitProfilesResponse) GetEndedUtcOffsets() []*EndedUtcOffset {
+	if x != nil {
+		return x.EndedUtcOffsets
+	}
+	return nil
+}
+
+// EndedUtcOffset is a UTC offset that applied until the ledger time ended_at.
+type EndedUtcOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UtcOffset     string                 `protobuf:"bytes,1,opt,name=utc_offset,json=utcOffset,proto3" json:"utc_offset,omitempty"`
+	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedUtcOffset) Reset() {
+	*x = EndedUtcOffset{}
+	mi := &file_pollard_v1_limits_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedUtcOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedUtcOffset) ProtoMessage() {}
+
+func (x *EndedUtcOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_limits_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedUtcOffset.ProtoReflect.Descriptor instead.
+func (*EndedUtcOffset) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_limits_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EndedUtcOffset) GetUtcOffset() string {
+	if x != nil {
+		return x.UtcOffset
+	}
+	return ""
+}
+
+func (x *EndedUtcOffset) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
+}
+
 // LimitProfile has the fields of SetLimitProfileRequest.
 type LimitProfile struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +443,7 @@ type LimitProfile struct {
 
 func (x *LimitProfile) Reset() {
 	*x = LimitProfile{}
-	mi := &file_pollard_v1_limits_proto_msgTypes[6]
+	mi := &file_pollard_v1_limits_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +455,7 @@ func (x *LimitProfile) String() string {
 func (*LimitProfile) ProtoMessage() {}
 
 func (x *LimitProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_limits_proto_msgTypes[6]
+	mi := &file_pollard_v1_limits_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +468,7 @@ func (x *LimitProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitProfile.ProtoReflect.Descriptor instead.
 func (*LimitProfile) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_limits_proto_rawDescGZIP(), []int{6}
+	return file_pollard_v1_limits_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LimitProfile) GetAsset() string {
@@ -462,7 +525,7 @@ var File_pollard_v1_limits_proto protoreflect.FileDescriptor
 const file_pollard_v1_limits_proto_rawDesc = "" +
 	"\n" +
 	"\x17pollard/v1/limits.proto\x12\n" +
-	"pollard.v1\"\xb6\x03\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x03\n" +
 	"\x16SetLimitProfileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x12\n" +
@@ -486,11 +549,16 @@ const file_pollard_v1_limits_proto_rawDesc = "" +
 	"utc_offset\x18\x02 \x01(\tR\tutcOffset\".\n" +
 	"\x14SetUtcOffsetResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"\x19\n" +
-	"\x17GetLimitProfilesRequest\"o\n" +
+	"\x17GetLimitProfilesRequest\"\xb7\x01\n" +
 	"\x18GetLimitProfilesResponse\x124\n" +
 	"\bprofiles\x18\x01 \x03(\v2\x18.pollard.v1.LimitProfileR\bprofiles\x12\x1d\n" +
 	"\n" +
-	"utc_offset\x18\x02 \x01(\tR\tutcOffset\"\x9c\x03\n" +
+	"utc_offset\x18\x02 \x01(\tR\tutcOffset\x12F\n" +
+	"\x11ended_utc_offsets\x18\x03 \x03(\v2\x1a.pollard.v1.EndedUtcOffsetR\x0fendedUtcOffsets\"f\n" +
+	"\x0eEndedUtcOffset\x12\x1d\n" +
+	"\n" +
+	"utc_offset\x18\x01 \x01(\tR\tutcOffset\x125\n" +
+	"\bended_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\x9c\x03\n" +
 	"\fLimitProfile\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12$\n" +
@@ -518,7 +586,7 @@ func file_pollard_v1_limits_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_limits_proto_rawDescData
 }
 
-var file_pollard_v1_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_pollard_v1_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_pollard_v1_limits_proto_goTypes = []any{
 	(*SetLimitProfileRequest)(nil),   // 0: pollard.v1.SetLimitProfileRequest
 	(*SetLimitProfileResponse)(nil),  // 1: pollard.v1.SetLimitProfileResponse
@@ -526,15 +594,19 @@ var file_pollard_v1_limits_proto_goTypes = []any{
 	(*SetUtcOffsetResponse)(nil),     // 3: pollard.v1.SetUtcOffsetResponse
 	(*GetLimitProfilesRequest)(nil),  // 4: pollard.v1.GetLimitProfilesRequest
 	(*GetLimitProfilesResponse)(nil), // 5: pollard.v1.GetLimitProfilesResponse
-	(*LimitProfile)(nil),             // 6: pollard.v1.LimitProfile
+	(*EndedUtcOffset)(nil),           // 6: pollard.v1.EndedUtcOffset
+	(*LimitProfile)(nil),             // 7: pollard.v1.LimitProfile
+	(*timestamppb.Timestamp)(nil),    // 8: google.protobuf.Timestamp
 }
 var file_pollard_v1_limits_proto_depIdxs = []int32{
-	6, // 0: pollard.v1.GetLimitProfilesResponse.profiles:type_name -> pollard.v1.LimitProfile
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 0: pollard.v1.GetLimitProfilesResponse.profiles:type_name -> pollard.v1.LimitProfile
+	6, // 1: pollard.v1.GetLimitProfilesResponse.ended_utc_offsets:type_name -> pollard.v1.EndedUtcOffset
+	8, // 2: pollard.v1.EndedUtcOffset.ended_at:type_name -> google.protobuf.Timestamp
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_limits_proto_init() }
@@ -543,14 +615,14 @@ func file_pollard_v1_limits_proto_init() {
 		return
 	}
 	file_pollard_v1_limits_proto_msgTypes[0].OneofWrappers = []any{}
-	file_pollard_v1_limits_proto_msgTypes[6].OneofWrappers = []any{}
+	file_pollard_v1_limits_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_limits_proto_rawDesc), len(file_pollard_v1_limits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

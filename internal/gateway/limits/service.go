@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
@@ -174,6 +175,11 @@ func (s *Service) GetLimitProfiles(ctx context.Context, _ *pollardv1.GetLimitPro
 	config := s.ledger.Chain.View().Config
 	rules := chain.GetLimitRules(config)
 	response := &pollardv1.GetLimitProfilesResponse{UtcOffset: rules.GetOffset().String()}
+	for _, ended := range config.GetEndedUtcOffsets() {
+		response.EndedUtcOffsets = append(response.EndedUtcOffsets, &pollardv1.EndedUtcOffset{
+			UtcOffset: block.UTCOffset(ended.GetMinutes()).String(), EndedAt: timestamppb.New(block.Timestamp(ended.GetEndedAt()).Time()),
+		})
+	}
 	for _, profile := range rules.ListProfiles() {
 		amounts := profile.Limits.ListAmounts()
 		response.Profiles = append(response.Profiles, &pollardv1.LimitProfile{

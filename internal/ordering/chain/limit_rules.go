@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/version"
@@ -35,6 +36,19 @@ func checkLimitRulesChange(before, after *wire.Config) error {
 		return fmt.Errorf("limit_rules have version %d, expected %d", actual, expected)
 	}
 	return nil
+}
+
+// recordEndedOffset adds the current UTC offset to next if that replaces it at timestamp, so that a day that has ended keeps its bounds.
+func (v *View) recordEndedOffset(next *wire.Config, timestamp block.Timestamp) {
+	if GetActiveVersion(v.Config) < version.V6 || bytes.Equal(v.Config.GetLimitRules(), next.GetLimitRules()) {
+		return
+	}
+	offset := GetLimitRules(v.Config).GetOffset()
+	// Before the first block and the first midnight, no day has ended, and the new offset applies from the genesis on.
+	isUnused := v.Height == 0 && offset.GetDay(v.Timestamp) == offset.GetDay(timestamp)
+	if offset != GetLimitRules(next).GetOffset() && !isUnused {
+		next.EndedUtcOffsets = append(slices.Clip(next.EndedUtcOffsets), &wire.EndedUtcOffset{Minutes: int32(offset), EndedAt: uint64(timestamp)})
+	}
 }
 
 // CheckLimitRules checks the rules that the block of header adopts, if any. The block may precede later changes of config, which

@@ -44,3 +44,25 @@ func TestBlockAdoptsOnlyRulesOfTheChain(t *testing.T) {
 	adopting.Header.Format, adopting.Header.Rules = block.Format5, firstRules.GetID()
 	chain.expectRefusal("unknown rules", newRun(adopting), ErrInvalid)
 }
+
+func TestChangeOfTheOffsetRecordsTheEndedOne(t *testing.T) {
+	for activeVersion, expectedCount := range map[uint32]int{version.V5: 0, version.V6: 2} {
+		chain := newTestChain(t)
+		chain.state.Config.ActiveVersion, chain.follower.Config.ActiveVersion = activeVersion, activeVersion
+		for _, rules := range []*block.LimitRules{firstRules, secondRules} {
+			change := chain.buildConfigChange(func(c *wire.Config) { c.LimitRules = rules.GetEncoding() })
+			chain.expectEvents(change, 1)
+			chain.expectEvents(change, 0)
+		}
+		chain.expectEvents(chain.buildConfigChange(func(c *wire.Config) { c.EndedUtcOffsets = nil }), 1)
+		ended := chain.follower.Config.GetEndedUtcOffsets()
+		if len(ended) != expectedCount {
+			t.Fatalf("in version %d, the ended offsets are %v, expected %d", activeVersion, ended, expectedCount)
+		}
+		for index, offset := range ended {
+			if offset.GetMinutes() != int32(60*index) || offset.GetEndedAt() != uint64(chain.state.GetNewestTime()) {
+				t.Errorf("ended offset %d is %v, expected %d minutes until %d", index, offset, 60*index, chain.state.GetNewestTime())
+			}
+		}
+	}
+}

@@ -69,7 +69,7 @@ func (s *State) Apply(prepared *Prepared, timestamp block.Timestamp) ([]Event, e
 	case prepared.epochClaim != nil:
 		return s.applyEpochClaim(prepared.epochClaim)
 	default:
-		return s.applyConfigChange(prepared.configChange)
+		return s.applyConfigChange(prepared.configChange, max(timestamp, s.GetNewestTime()))
 	}
 }
 
@@ -88,9 +88,10 @@ func (s *State) applyEpochClaim(claim *wire.EpochClaim) ([]Event, error) {
 	return []Event{{Epoch: claim}}, nil
 }
 
-func (s *State) applyConfigChange(change *wire.ConfigChange) ([]Event, error) {
+func (s *State) applyConfigChange(change *wire.ConfigChange, timestamp block.Timestamp) ([]Event, error) {
 	next := proto.CloneOf(change.GetConfig())
 	next.Version = change.GetPreviousVersion() + 1
+	next.EndedUtcOffsets = s.Config.GetEndedUtcOffsets()
 	if proto.Equal(next, s.Config) {
 		return nil, nil
 	}
@@ -104,6 +105,7 @@ func (s *State) applyConfigChange(change *wire.ConfigChange) ([]Event, error) {
 	if GetActiveVersion(s.Config) < version.V4 && GetActiveVersion(next) >= version.V4 {
 		next.FirstVersion4Height = uint64(s.Height) + 1
 	}
+	s.recordEndedOffset(next, timestamp)
 	s.setConfig(next)
 	return []Event{{Config: next}}, nil
 }

@@ -304,6 +304,8 @@ type Config struct {
 	LimitRules []byte `protobuf:"bytes,120,opt,name=limit_rules,json=limitRules,proto3" json:"limit_rules,omitempty"`
 	// The most recent requests that have set limit_rules, oldest first: each one's ID, and then a hash of its other fields.
 	LimitRequests [][]byte `protobuf:"bytes,121,rep,name=limit_requests,json=limitRequests,proto3" json:"limit_requests,omitempty"`
+	// The earlier UTC offsets of limit_rules, oldest first. Only the orderers change it, from cluster version 6 on.
+	EndedUtcOffsets []*EndedUtcOffset `protobuf:"bytes,122,rep,name=ended_utc_offsets,json=endedUtcOffsets,proto3" json:"ended_utc_offsets,omitempty"`
 	// The silence after which a node counts as dead. Read it with chain.GetDeadNodeTimeout. Set only from cluster version 5 on.
 	DeadNodeTimeoutMicros *uint64 `protobuf:"varint,140,opt,name=dead_node_timeout_micros,json=deadNodeTimeoutMicros,proto3,oneof" json:"dead_node_timeout_micros,omitempty"`
 	// Set only from cluster version 5 on.
@@ -563,6 +565,13 @@ func (x *Config) GetLimitRequests() [][]byte {
 	return nil
 }
 
+func (x *Config) GetEndedUtcOffsets() []*EndedUtcOffset {
+	if x != nil {
+		return x.EndedUtcOffsets
+	}
+	return nil
+}
+
 func (x *Config) GetDeadNodeTimeoutMicros() uint64 {
 	if x != nil && x.DeadNodeTimeoutMicros != nil {
 		return *x.DeadNodeTimeoutMicros
@@ -591,6 +600,59 @@ func (x *Config) GetSuspendedShards() []uint32 {
 	return nil
 }
 
+// EndedUtcOffset is a UTC offset that applied until the ledger time ended_at.
+type EndedUtcOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Minutes       int32                  `protobuf:"zigzag32,1,opt,name=minutes,proto3" json:"minutes,omitempty"`
+	EndedAt       uint64                 `protobuf:"varint,2,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedUtcOffset) Reset() {
+	*x = EndedUtcOffset{}
+	mi := &file_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedUtcOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedUtcOffset) ProtoMessage() {}
+
+func (x *EndedUtcOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedUtcOffset.ProtoReflect.Descriptor instead.
+func (*EndedUtcOffset) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EndedUtcOffset) GetMinutes() int32 {
+	if x != nil {
+		return x.Minutes
+	}
+	return 0
+}
+
+func (x *EndedUtcOffset) GetEndedAt() uint64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 // BlockLoss records consecutive blocks of one shard that have substitutes. A later loss may include them.
 type BlockLoss struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +674,7 @@ type BlockLoss struct {
 
 func (x *BlockLoss) Reset() {
 	*x = BlockLoss{}
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +686,7 @@ func (x *BlockLoss) String() string {
 func (*BlockLoss) ProtoMessage() {}
 
 func (x *BlockLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +699,7 @@ func (x *BlockLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLoss.ProtoReflect.Descriptor instead.
 func (*BlockLoss) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{3}
+	return file_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockLoss) GetShard() uint32 {
@@ -709,7 +771,7 @@ type ShardRepairs struct {
 
 func (x *ShardRepairs) Reset() {
 	*x = ShardRepairs{}
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +783,7 @@ func (x *ShardRepairs) String() string {
 func (*ShardRepairs) ProtoMessage() {}
 
 func (x *ShardRepairs) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +796,7 @@ func (x *ShardRepairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRepairs.ProtoReflect.Descriptor instead.
 func (*ShardRepairs) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{4}
+	return file_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardRepairs) GetConfigVersion() uint64 {
@@ -762,7 +824,7 @@ type AssetConfig struct {
 
 func (x *AssetConfig) Reset() {
 	*x = AssetConfig{}
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +836,7 @@ func (x *AssetConfig) String() string {
 func (*AssetConfig) ProtoMessage() {}
 
 func (x *AssetConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +849,7 @@ func (x *AssetConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetConfig.ProtoReflect.Descriptor instead.
 func (*AssetConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{5}
+	return file_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AssetConfig) GetCode() string {
@@ -817,7 +879,7 @@ type NoOpCall struct {
 
 func (x *NoOpCall) Reset() {
 	*x = NoOpCall{}
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +891,7 @@ func (x *NoOpCall) String() string {
 func (*NoOpCall) ProtoMessage() {}
 
 func (x *NoOpCall) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +904,7 @@ func (x *NoOpCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoOpCall.ProtoReflect.Descriptor instead.
 func (*NoOpCall) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{6}
+	return file_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NoOpCall) GetConfigVersion() uint64 {
@@ -881,7 +943,7 @@ type CertificateRevocation struct {
 
 func (x *CertificateRevocation) Reset() {
 	*x = CertificateRevocation{}
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +955,7 @@ func (x *CertificateRevocation) String() string {
 func (*CertificateRevocation) ProtoMessage() {}
 
 func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +968,7 @@ func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
 func (*CertificateRevocation) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{7}
+	return file_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertificateRevocation) GetName() string {
@@ -947,7 +1009,7 @@ type OrdererConfig struct {
 
 func (x *OrdererConfig) Reset() {
 	*x = OrdererConfig{}
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1021,7 @@ func (x *OrdererConfig) String() string {
 func (*OrdererConfig) ProtoMessage() {}
 
 func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1034,7 @@ func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererConfig.ProtoReflect.Descriptor instead.
 func (*OrdererConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{8}
+	return file_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OrdererConfig) GetName() string {
@@ -1030,7 +1092,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1104,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1117,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{9}
+	return file_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeConfig) GetName() string {
@@ -1129,7 +1191,7 @@ type ProverConfig struct {
 
 func (x *ProverConfig) Reset() {
 	*x = ProverConfig{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1203,7 @@ func (x *ProverConfig) String() string {
 func (*ProverConfig) ProtoMessage() {}
 
 func (x *ProverConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1216,7 @@ func (x *ProverConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverConfig.ProtoReflect.Descriptor instead.
 func (*ProverConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProverConfig) GetName() string {
@@ -1231,7 +1293,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1305,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1318,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{11}
+	return file_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetReplicas() []string {
@@ -1331,7 +1393,7 @@ type TokenConfig struct {
 
 func (x *TokenConfig) Reset() {
 	*x = TokenConfig{}
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1405,7 @@ func (x *TokenConfig) String() string {
 func (*TokenConfig) ProtoMessage() {}
 
 func (x *TokenConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1418,7 @@ func (x *TokenConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenConfig.ProtoReflect.Descriptor instead.
 func (*TokenConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{12}
+	return file_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TokenConfig) GetName() string {
@@ -1419,7 +1481,7 @@ type CreatorLimit struct {
 
 func (x *CreatorLimit) Reset() {
 	*x = CreatorLimit{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1493,7 @@ func (x *CreatorLimit) String() string {
 func (*CreatorLimit) ProtoMessage() {}
 
 func (x *CreatorLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1506,7 @@ func (x *CreatorLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatorLimit.ProtoReflect.Descriptor instead.
 func (*CreatorLimit) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreatorLimit) GetName() string {
@@ -1472,7 +1534,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1546,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1559,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1527,7 +1589,7 @@ type ClockRecord struct {
 
 func (x *ClockRecord) Reset() {
 	*x = ClockRecord{}
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1601,7 @@ func (x *ClockRecord) String() string {
 func (*ClockRecord) ProtoMessage() {}
 
 func (x *ClockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1614,7 @@ func (x *ClockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
 func (*ClockRecord) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{15}
+	return file_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClockRecord) GetTimestamp() uint64 {
@@ -1585,7 +1647,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1659,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1672,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{16}
+	return file_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1699,7 +1761,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1773,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1786,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{17}
+	return file_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForcedRecovery) GetLostNames() []string {
@@ -1764,7 +1826,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1838,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1851,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{18}
+	return file_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1839,7 +1901,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[19]
+	mi := &file_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1913,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[19]
+	mi := &file_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1926,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{19}
+	return file_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1894,7 +1956,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[20]
+	mi := &file_chain_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1968,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[20]
+	mi := &file_chain_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1981,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{20}
+	return file_chain_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1955,7 +2017,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[21]
+	mi := &file_chain_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2029,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[21]
+	mi := &file_chain_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2042,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{21}
+	return file_chain_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -2018,7 +2080,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x88\x0f\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd2\x0f\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -2054,7 +2116,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x06assets\x18\x82\x01 \x03(\v2\x19.pollard.wire.AssetConfigR\x06assets\x12\x1f\n" +
 	"\vlimit_rules\x18x \x01(\fR\n" +
 	"limitRules\x12%\n" +
-	"\x0elimit_requests\x18y \x03(\fR\rlimitRequests\x12=\n" +
+	"\x0elimit_requests\x18y \x03(\fR\rlimitRequests\x12H\n" +
+	"\x11ended_utc_offsets\x18z \x03(\v2\x1c.pollard.wire.EndedUtcOffsetR\x0fendedUtcOffsets\x12=\n" +
 	"\x18dead_node_timeout_micros\x18\x8c\x01 \x01(\x04H\x00R\x15deadNodeTimeoutMicros\x88\x01\x01\x12>\n" +
 	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x12;\n" +
 	"\fblock_losses\x18\xb4\x01 \x03(\v2\x17.pollard.wire.BlockLossR\vblockLosses\x12*\n" +
@@ -2062,7 +2125,10 @@ const file_chain_proto_rawDesc = "" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1b\n" +
-	"\x19_dead_node_timeout_micros\"\xff\x01\n" +
+	"\x19_dead_node_timeout_micros\"E\n" +
+	"\x0eEndedUtcOffset\x12\x18\n" +
+	"\aminutes\x18\x01 \x01(\x11R\aminutes\x12\x19\n" +
+	"\bended_at\x18\x02 \x01(\x04R\aendedAt\"\xff\x01\n" +
 	"\tBlockLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x1f\n" +
@@ -2197,70 +2263,72 @@ func file_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_chain_proto_goTypes = []any{
 	(Presence)(0),                 // 0: pollard.wire.Presence
 	(*Genesis)(nil),               // 1: pollard.wire.Genesis
 	(*GenesisShard)(nil),          // 2: pollard.wire.GenesisShard
 	(*Config)(nil),                // 3: pollard.wire.Config
-	(*BlockLoss)(nil),             // 4: pollard.wire.BlockLoss
-	(*ShardRepairs)(nil),          // 5: pollard.wire.ShardRepairs
-	(*AssetConfig)(nil),           // 6: pollard.wire.AssetConfig
-	(*NoOpCall)(nil),              // 7: pollard.wire.NoOpCall
-	(*CertificateRevocation)(nil), // 8: pollard.wire.CertificateRevocation
-	(*OrdererConfig)(nil),         // 9: pollard.wire.OrdererConfig
-	(*NodeConfig)(nil),            // 10: pollard.wire.NodeConfig
-	(*ProverConfig)(nil),          // 11: pollard.wire.ProverConfig
-	(*Placement)(nil),             // 12: pollard.wire.Placement
-	(*TokenConfig)(nil),           // 13: pollard.wire.TokenConfig
-	(*CreatorLimit)(nil),          // 14: pollard.wire.CreatorLimit
-	(*AccountRange)(nil),          // 15: pollard.wire.AccountRange
-	(*ClockRecord)(nil),           // 16: pollard.wire.ClockRecord
-	(*Command)(nil),               // 17: pollard.wire.Command
-	(*ForcedRecovery)(nil),        // 18: pollard.wire.ForcedRecovery
-	(*EpochClaim)(nil),            // 19: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 20: pollard.wire.BlockList
-	(*BlockID)(nil),               // 21: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 22: pollard.wire.ConfigChange
-	nil,                           // 23: pollard.wire.Config.ShardLeaderZonesEntry
-	nil,                           // 24: pollard.wire.ShardRepairs.TipNumbersEntry
-	(*Generation)(nil),            // 25: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 26: pollard.wire.HistoryConfig
-	(*Seal)(nil),                  // 27: pollard.wire.Seal
+	(*EndedUtcOffset)(nil),        // 4: pollard.wire.EndedUtcOffset
+	(*BlockLoss)(nil),             // 5: pollard.wire.BlockLoss
+	(*ShardRepairs)(nil),          // 6: pollard.wire.ShardRepairs
+	(*AssetConfig)(nil),           // 7: pollard.wire.AssetConfig
+	(*NoOpCall)(nil),              // 8: pollard.wire.NoOpCall
+	(*CertificateRevocation)(nil), // 9: pollard.wire.CertificateRevocation
+	(*OrdererConfig)(nil),         // 10: pollard.wire.OrdererConfig
+	(*NodeConfig)(nil),            // 11: pollard.wire.NodeConfig
+	(*ProverConfig)(nil),          // 12: pollard.wire.ProverConfig
+	(*Placement)(nil),             // 13: pollard.wire.Placement
+	(*TokenConfig)(nil),           // 14: pollard.wire.TokenConfig
+	(*CreatorLimit)(nil),          // 15: pollard.wire.CreatorLimit
+	(*AccountRange)(nil),          // 16: pollard.wire.AccountRange
+	(*ClockRecord)(nil),           // 17: pollard.wire.ClockRecord
+	(*Command)(nil),               // 18: pollard.wire.Command
+	(*ForcedRecovery)(nil),        // 19: pollard.wire.ForcedRecovery
+	(*EpochClaim)(nil),            // 20: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 21: pollard.wire.BlockList
+	(*BlockID)(nil),               // 22: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 23: pollard.wire.ConfigChange
+	nil,                           // 24: pollard.wire.Config.ShardLeaderZonesEntry
+	nil,                           // 25: pollard.wire.ShardRepairs.TipNumbersEntry
+	(*Generation)(nil),            // 26: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 27: pollard.wire.HistoryConfig
+	(*Seal)(nil),                  // 28: pollard.wire.Seal
 }
 var file_chain_proto_depIdxs = []int32{
 	2,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
 	3,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
-	9,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
-	10, // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
-	11, // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
-	12, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
-	13, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	25, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	26, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
-	8,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	23, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
-	7,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
-	27, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
-	6,  // 13: pollard.wire.Config.assets:type_name -> pollard.wire.AssetConfig
-	5,  // 14: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
-	4,  // 15: pollard.wire.Config.block_losses:type_name -> pollard.wire.BlockLoss
-	24, // 16: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
-	0,  // 17: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
-	0,  // 18: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
-	15, // 19: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	14, // 20: pollard.wire.TokenConfig.creator_limits:type_name -> pollard.wire.CreatorLimit
-	19, // 21: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	22, // 22: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	18, // 23: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
-	20, // 24: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	21, // 25: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	3,  // 26: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
+	11, // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
+	12, // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
+	13, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
+	14, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
+	26, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	27, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	9,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
+	24, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	8,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
+	28, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
+	7,  // 13: pollard.wire.Config.assets:type_name -> pollard.wire.AssetConfig
+	4,  // 14: pollard.wire.Config.ended_utc_offsets:type_name -> pollard.wire.EndedUtcOffset
+	6,  // 15: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
+	5,  // 16: pollard.wire.Config.block_losses:type_name -> pollard.wire.BlockLoss
+	25, // 17: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
+	0,  // 18: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
+	0,  // 19: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
+	16, // 20: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	15, // 21: pollard.wire.TokenConfig.creator_limits:type_name -> pollard.wire.CreatorLimit
+	20, // 22: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	23, // 23: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	19, // 24: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
+	21, // 25: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	22, // 26: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	3,  // 27: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -2270,20 +2338,20 @@ func file_chain_proto_init() {
 	}
 	file_history_proto_init()
 	file_chain_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chain_proto_msgTypes[16].OneofWrappers = []any{
+	file_chain_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
 		(*Command_ForcedRecovery)(nil),
 	}
-	file_chain_proto_msgTypes[17].OneofWrappers = []any{}
+	file_chain_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

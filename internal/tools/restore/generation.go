@@ -77,6 +77,7 @@ func (r *restorer) startGeneration(generation block.Generation) {
 	}
 	r.state.NameLostAssets(next)
 	next.LimitRules, next.LimitRequests = r.state.Config.GetLimitRules(), r.state.Config.GetLimitRequests()
+	next.EndedUtcOffsets = r.state.Config.GetEndedUtcOffsets()
 	next.BlockLosses, next.SuspendedShards = r.state.Config.GetBlockLosses(), r.state.Config.GetSuspendedShards()
 	// The configuration of a block without a proof may be from above the restored height.
 	next.FirstVersion4Height = min(r.state.Config.GetFirstVersion4Height(), uint64(r.state.Height)+1)
