@@ -1,10 +1,12 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 var overflowID = block.NewOverflowAccountID(1, block.GenesisAsset, 64)
@@ -77,4 +79,28 @@ func TestDormantAccountWithACodeAndCausesHasAShortRecord(t *testing.T) {
 	if !account.IsShort() || account.EncodeShort().IsMarker() || account.EncodeShort().Decode() != account {
 		t.Errorf("%+v has the short record %x", account, account.EncodeShort())
 	}
+}
+
+func TestKnownBugForcedCreditOfFormat4IsNotDiverted(t *testing.T) {
+	countDiversions := func(format block.Format) int {
+		sender := newRichBuilder(2)
+		sender.Configure(state.Settings{Format: format})
+		sender.OpenBlock(1)
+		forced := sender.Execute(&block.Operation{
+			ID: block.OperationID{1}, Kind: block.KindTransfer, From: 1, To: 65, Amount: 30, Details: &block.Details{Extension: block.Extension{Force: true}},
+		})
+		credit := forced.NewCredit(forced.To, forced.Amount)
+		credit.From = 2 // An account of another shard.
+		recipient := openCappedBlock(t)
+		recipient.ConsumeSegment(block.InboxSegment{Height: 1, Credits: []block.Credit{credit}})
+		return len(recipient.Operations())
+	}
+	if count := countDiversions(block.Format5); count != 0 {
+		t.Fatalf("a forced credit of format 5 has %d diversions, expected 0", count)
+	}
+	var err error
+	if count := countDiversions(block.Format4); count != 0 {
+		err = fmt.Errorf("the forced credit has %d diversions, expected 0", count)
+	}
+	knownbug.ExpectFailure(t, "has 1 diversions", err)
 }
