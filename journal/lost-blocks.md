@@ -28,7 +28,7 @@ The chain's record is derived from the location, so any node can repeat any step
 
 A lost freeze, limit or cancellation cannot be known, so the shard accepts only such changes until the operator reopens it.
 
-**Tests.** [The model](../model/lostblocks) has these rules without storage: 400 seeds have 2,890 losses, 473 of them of several shards, and 14 refusals. Each of eight wrong variants has a counterexample. It leaves out limits and diversions.
+**Tests.** [The model](../model/lostblocks) has these rules without storage: 400 seeds have 2,890 losses, 473 of them of several shards, and 14 refusals. Each of eight wrong variants has a counterexample. It leaves out limits, diversions and [refunds of payouts](lost-payout-is-refunded-twice.md).
 `test/simulation/lost_blocks_test.go` runs the production code with every kind of operation, and checks each answer against a model of the history before or after the recovery. It loses a second shard after the manifest, most orderers,
 and every node. `TestShardContinuesAfterTheLossOfItsNodesAndItsLastBlocks` checks every receipt of a real load.
 

@@ -15,4 +15,4 @@ The ID then answers `partly_lost`, the report lists the credit, and the deadline
 **What remains.** Refunds in several lost blocks give one such payout each, so the feed has that ID at several heights. If the refunder's shard and the coordinator are two different lost shards, the escrow is still returned whole.
 A substitute whose payouts exceed a block's weight is refused.
 
-**Cost.** None outside a recovery. **Tests:** `TestRefundOfALostPayoutIsNotReturnedAgain`, `TestLostBlocksRunbookRestoresEveryBalance`.
+**Cost.** None outside a recovery. **Tests:** `TestRefundOfALostPayoutIsNotReturnedAgain`, the simulation's `TestLostPayoutPaysForItsKeptRefunds`, `TestLostBlocksRunbookRestoresEveryBalance`.
