@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -21,6 +22,8 @@ var errProcessStopped = errors.New("the process has stopped")
 type Disk struct {
 	// IsLow makes the disk report that it has almost no space, although writes still succeed.
 	IsLow bool
+	// AvailableBytes, if not 0, is the free space that the disk reports.
+	AvailableBytes uint64
 	// IsFull makes each write and file creation fail with ENOSPC.
 	IsFull bool
 	// ReadError, if set, is the result of each ReadAt of a file.
@@ -150,7 +153,7 @@ func (m *mount) List(directory string) ([]string, error) {
 func (m *mount) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	available := uint64(diskBytes / 2)
+	available := cmp.Or(m.disk.AvailableBytes, diskBytes/2)
 	if m.disk.IsLow || m.disk.IsFull {
 		available = 0
 	}
