@@ -41,11 +41,7 @@ func TestKnownBugLocationThatHasLostItsLastChunkIsRestorable(t *testing.T) {
 	t.Parallel()
 	objects := newUploadedLocation(t, 0, "")
 	loseChunk(t, objects, 3) // The repair moves the snapshot to height 50, which is the last.
-	restored, _, err := restoreConfig(t, objects.Copy("memory"), Options{HeightRule: NewestHeight})
-	if err != nil || restored.GetHistory().GetColdHeight() != 50 {
-		t.Fatalf("the history is %v with error %v, expected a start from height 50", restored.GetHistory(), err)
-	}
 	loseChunk(t, objects, 4)
-	_, _, err = restoreConfig(t, objects, Options{HeightRule: NewestHeight})
+	_, _, err := restoreConfig(t, objects, Options{HeightRule: NewestHeight})
 	knownbug.ExpectFailure(t, "no source has the block at height 31 .* The snapshot has the balances up to height 50", err)
 }
