@@ -90,16 +90,22 @@ func (m *model) receiveCredit(credit block.Credit) {
 		Kind: block.KindOverflow, From: credit.To, To: overflow, Amount: excess,
 		Details: &block.Details{Target: block.Key{From: overflow, ID: credit.ID}, Resolved: block.Resolved{Account: credit.From}},
 	})
+	resolved := &m.unrecorded[len(m.unrecorded)-1].Details.Resolved
+	resolved.InheritedCode, resolved.InheritedExternalID = credit.GetLabels().Code, credit.GetLabels().ExternalID
 }
 
 // checkDiversion compares a block's next record of a diversion with the model's.
-func (m *model) checkDiversion(height block.Height, recorded *block.Operation) error {
+func (m *model) checkDiversion(entry *block.Entry, recorded *block.Operation) error {
 	if len(m.unrecorded) == 0 || !recorded.IsSameRequest(&m.unrecorded[0]) || recorded.GetDivertedPayment() != m.unrecorded[0].GetDivertedPayment() {
 		return fmt.Errorf("the block has %s, expected the diversions %+v", describeOperation(recorded), m.unrecorded)
 	}
+	credit, hasLabels := block.Credit{From: recorded.From, To: recorded.To, Amount: recorded.Amount}, entry.Header.Format >= block.Format6
+	if hasLabels {
+		credit.SetDetails(block.CreditDetails{Fields: block.Fields{ResolvedFields: m.unrecorded[0].Details.Resolved.ResolvedFields}})
+	}
 	m.unrecorded = m.unrecorded[1:]
-	m.addLines(height, recorded.From, &block.Credit{From: recorded.From, To: recorded.To, Amount: recorded.Amount})
-	if paid := m.records[recorded.GetDivertedPayment().Key]; paid != nil {
+	m.addLines(entry.Height, recorded.From, &credit)
+	if paid := m.records[recorded.GetDivertedPayment().Key]; paid != nil && !hasLabels {
 		lines := m.statements[recorded.From]
 		lines[len(lines)-1].labels.ExternalID = paid.creditFields.ExternalID + paid.creditFields.InheritedExternalID
 	}

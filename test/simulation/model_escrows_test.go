@@ -70,12 +70,17 @@ func (m *model) newEscrowCredit(escrow *record) block.Credit {
 	return credit
 }
 
-// expectReturn adds the record that must follow the rejection of the member key on its coordinator.
-func (m *model) expectReturn(key block.Key) {
+// expectReturn adds the record that must follow the rejection of member on its coordinator.
+func (m *model) expectReturn(member *block.Operation, format block.Format) {
+	key := member.Key()
 	funding := m.escrows[key].operation
 	m.unrecorded = append(m.unrecorded, block.Operation{
 		Kind: block.KindReturnEscrow, From: funding.Details.EscrowAccount, To: key.From, Amount: funding.Amount - m.escrows[key].paidAmount, Details: &block.Details{Target: key},
 	})
+	if expected := &m.unrecorded[len(m.unrecorded)-1]; format >= block.Format6 {
+		expected.Reference, expected.Details.Resolved.InheritedCode = member.Reference, member.Details.Code
+		expected.Details.Resolved.InheritedExternalID = member.Details.ExternalID
+	}
 }
 
 // applyReturn compares a block's next return with the model's.
@@ -83,11 +88,12 @@ func (m *model) applyReturn(entry *block.Entry, recorded *block.Operation) error
 	if len(m.unrecorded) == 0 || !recorded.IsSameRequest(&m.unrecorded[0]) {
 		return fmt.Errorf("the block has %s, expected %+v", describeOperation(recorded), m.unrecorded)
 	}
+	labels := m.unrecorded[0].GetLabels()
 	m.unrecorded = m.unrecorded[1:]
 	key, details := recorded.Details.Target, block.CreditDetails{TargetID: recorded.Details.Target.ID}
 	details.Fields.EscrowTerms = m.escrows[key].operation.Details.Resolved.EscrowTerms
-	details.Fields.Deadline = 0
-	credit := block.Credit{ID: key.ID, From: recorded.From, To: key.From, Amount: recorded.Amount, Kind: block.KindReturnEscrow}
+	details.Fields.Deadline, details.Fields.InheritedCode, details.Fields.InheritedExternalID = 0, labels.Code, labels.ExternalID
+	credit := block.Credit{ID: key.ID, From: recorded.From, To: key.From, Amount: recorded.Amount, Reference: recorded.Reference, Kind: block.KindReturnEscrow}
 	credit.SetDetails(details)
 	m.sendCredit(entry.Height, recorded.From, credit)
 	return nil

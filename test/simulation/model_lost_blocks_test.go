@@ -114,7 +114,7 @@ func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body) 
 		case operation.IsRecovered():
 			err = m.applyRecovered(entry, operation, original)
 		default:
-			err = m.checkDiversion(entry.Height, operation)
+			err = m.checkDiversion(entry, operation)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeOperation(&body.Operations[index]), err)

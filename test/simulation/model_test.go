@@ -160,7 +160,7 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 			}
 		}
 		if position < len(body.Operations) && body.Operations[position].Kind == block.KindOverflow {
-			if err := m.checkDiversion(entry.Height, &body.Operations[position]); err != nil {
+			if err := m.checkDiversion(entry, &body.Operations[position]); err != nil {
 				return err
 			}
 		} else if position < len(body.Operations) && body.Operations[position].Kind == block.KindReturnEscrow {
@@ -252,7 +252,7 @@ func (m *model) addRecord(entry *block.Entry, operation *block.Operation) (*reco
 		m.records[operation.Key()] = current
 	}
 	if isPayout && operation.Result != block.ResultOK {
-		m.expectReturn(operation.Key())
+		m.expectReturn(operation, entry.Header.Format)
 	}
 	return current, nil
 }

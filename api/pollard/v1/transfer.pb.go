@@ -60,8 +60,8 @@ const (
 	Kind_KIND_SET_CODE Kind = 14
 	// The ledger's own move of the part of the payment payment_id that exceeds an incoming limit, from its payee to that one's
 	// overflow account. It cannot be submitted.
-	// It has no id, reference or code. In the feed, counterparty is the payment's payer. In the payee's statement it has the
-	// payment's external_id, and follows the last credit of a split or the last member of a linked group. No member can spend the
+	// It has the payment's code and external_id, and no id or reference. In the feed, counterparty is the payment's payer. In the
+	// payee's statement it follows the last credit of a split or the last member of a linked group. No member can spend the
 	// excess meanwhile.
 	Kind_KIND_OVERFLOW Kind = 15
 	// Pays amount of what remains diverted of the payment payment_id. from is the overflow account, and to the payment's payee.

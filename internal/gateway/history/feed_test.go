@@ -51,8 +51,14 @@ func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCou
 	if text.hasLabels && (kind <= block.KindRefund || kind == block.KindAdjustHold || kind.ResolvesDiversion()) {
 		details.Code, details.ExternalID = math.MaxUint16, strings.Repeat("x", text.externalIDBytes)
 	}
+	if text.hasLabels && (kind == block.KindOverflow || kind == block.KindReturnEscrow) {
+		operation.InheritLabels(block.Labels{Code: math.MaxUint16, ExternalID: strings.Repeat("x", text.externalIDBytes)})
+	}
 	if !kind.HasID() {
-		operation.Caller, operation.Reference = 0, ""
+		operation.Caller = 0
+	}
+	if !kind.HasID() && kind != block.KindReturnEscrow {
+		operation.Reference = ""
 	}
 	for result := range block.ResultCount {
 		if len(result.String()) > len(operation.Result.String()) {
@@ -68,6 +74,10 @@ func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCou
 func TestFeedResponseFitsTheDefaultLimitOfGRPC(t *testing.T) {
 	const maxEventsBytes = 4<<20 - 100 // The rest is for the cursor and the generation.
 	expiryBytes, _ := measureLargestEvent(block.KindExpireHold, 0, eventText{})
+	// A leader may also fill a block with credits, each of which weighs 2 with its diversion.
+	if byteCount, _ := measureLargestEvent(block.KindOverflow, 0, eventText{hasLabels: true, externalIDBytes: block.MaxExternalIDBytes}); byteCount > 2*expiryBytes {
+		t.Errorf("a diversion's event has %d bytes, expected at most twice the %d of an expiry", byteCount, expiryBytes)
+	}
 	for kind := range block.KindCount {
 		for _, legCount := range []int{0, 1, block.MaxLegs} {
 			if legCount > 0 && kind != block.KindSplit && kind != block.KindCapture {

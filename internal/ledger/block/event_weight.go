@@ -18,12 +18,17 @@ func (o *Operation) GetEventWeight() int {
 	return o.computeEventWeight(textBytes)
 }
 
-// GetMaxEventWeight bounds the request's GetEventWeight, whatever it inherits.
+// GetMaxEventWeight bounds the request's GetEventWeight, whatever it inherits. For a remote member it includes that of its escrow's return.
 func (o *Operation) GetMaxEventWeight() int {
 	if o.Kind == KindCapture || o.Kind == KindRefund {
 		return o.computeEventWeight(MaxReferenceBytes + MaxExternalIDBytes + labelFieldBytes)
 	}
-	return o.GetEventWeight()
+	weight := o.GetEventWeight()
+	if o.GetStage() == StagePayout {
+		textWeight := weight - o.Weight()
+		return weight + 1 + textWeight
+	}
+	return weight
 }
 
 func (o *Operation) computeEventWeight(textBytes int) int {

@@ -40,6 +40,7 @@ type ResolvedFields struct {
 	// ResultLinkedOperationFailed.
 	ClosedPayee AccountID
 	// These are the Labels that a capture or a refund lacks, and takes from its target. The external ID is an input from the leader.
+	// From Format6 on, a diversion and the return of an escrow have those of their payment.
 	InheritedCode       uint16
 	InheritedExternalID string
 	// DivertedAmount is what was diverted of a refund's PaidAmount, and not released. It comes from the ID index too.
@@ -129,11 +130,11 @@ var fieldTable = fieldSpecs[Fields]{
 		getPointer: func(f *Fields) any { return &f.ExternalID },
 	},
 	{
-		tag: 24, name: "code", limit: math.MaxUint16, kinds: 1 << KindCapture, audience: audiencePayee,
+		tag: 24, name: "code", limit: math.MaxUint16, kinds: 1<<KindCapture | consequenceKinds, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.InheritedCode },
 	},
 	{
-		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund, audience: audiencePayee,
+		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund | consequenceKinds, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.InheritedExternalID },
 	},
 	{
@@ -203,11 +204,12 @@ var fieldTable = fieldSpecs[Fields]{
 type kindSet uint32
 
 const (
-	allKinds        kindSet = 1<<KindCount - 1
-	paymentKinds    kindSet = 1<<KindTransfer | 1<<KindSplit | 1<<KindHold | 1<<KindCapture | 1<<KindRefund
-	remoteKinds     kindSet = 1<<KindTransfer | 1<<KindSplit
-	resolutionKinds kindSet = 1<<KindReleaseOverflow | 1<<KindReturnOverflow
-	labelledKinds   kindSet = paymentKinds | resolutionKinds | 1<<KindVoid | 1<<KindAdjustHold
+	allKinds         kindSet = 1<<KindCount - 1
+	paymentKinds     kindSet = 1<<KindTransfer | 1<<KindSplit | 1<<KindHold | 1<<KindCapture | 1<<KindRefund
+	remoteKinds      kindSet = 1<<KindTransfer | 1<<KindSplit
+	resolutionKinds  kindSet = 1<<KindReleaseOverflow | 1<<KindReturnOverflow
+	consequenceKinds kindSet = 1<<KindOverflow | 1<<KindReturnEscrow
+	labelledKinds    kindSet = paymentKinds | resolutionKinds | 1<<KindVoid | 1<<KindAdjustHold
 )
 
 func (f Fields) appendEncoding(buffer []byte) []byte { return fieldTable.appendEncoding(buffer, &f) }

@@ -62,6 +62,11 @@ func (o *Operation) InheritFromHold(hold *Operation) {
 	}
 }
 
+// InheritLabels gives the ledger's own record of a diversion or a returned escrow the labels of its payment. It modifies Details.
+func (o *Operation) InheritLabels(labels Labels) {
+	o.Details.Resolved.InheritedCode, o.Details.Resolved.InheritedExternalID = labels.Code, labels.ExternalID
+}
+
 // InheritFromPayment sets the inputs of a refund that come from the ID index. It modifies Details.
 func (o *Operation) InheritFromPayment(totals PaymentTotals) {
 	resolved := &o.Details.Resolved

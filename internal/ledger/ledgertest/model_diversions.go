@@ -51,6 +51,10 @@ func (m *model) divertExcess(credit block.Credit, excess uint64) {
 		Kind: block.KindOverflow, From: credit.To, To: overflow, Amount: excess,
 		Details: &block.Details{Target: block.Key{From: overflow, ID: credit.ID}, Resolved: block.Resolved{Account: credit.From, SendsTarget: true}},
 	})
+	if m.format >= block.Format6 {
+		resolved := &m.unrecorded[len(m.unrecorded)-1].Details.Resolved
+		resolved.InheritedCode, resolved.InheritedExternalID = credit.GetLabels().Code, credit.GetLabels().ExternalID
+	}
 }
 
 // findDiversion returns the only payment that a release or a return may name, or the zero value.

@@ -41,10 +41,14 @@ func (s *State) divertExcess(credit *block.Credit, excess uint64) error {
 			diversion: diversion{payer: credit.From, isReturnable: credit.IsReturnable()},
 		})
 	}
-	s.unrecorded = append(s.unrecorded, block.Operation{
+	record := block.Operation{
 		Kind: block.KindOverflow, From: credit.To, To: overflowID, Amount: excess,
 		Details: &block.Details{Target: key, Resolved: block.Resolved{Account: credit.From, HoldSlot: slot, SendsTarget: true}},
-	})
+	}
+	if s.settings.Format >= block.Format6 {
+		record.InheritLabels(credit.GetLabels())
+	}
+	s.unrecorded = append(s.unrecorded, record)
 	if s.isLinking {
 		s.undoSteps = append(s.undoSteps, func() { s.unrecorded = s.unrecorded[:len(s.unrecorded)-1] })
 	}

@@ -127,7 +127,12 @@ func (s *State) returnEscrow(rejected *block.Operation, resolved *block.Resolved
 	s.endEscrow(resolved.HoldSlot, open)
 	details := &block.Details{Target: open.key}
 	details.Resolved.EscrowTerms = block.EscrowTerms{DailySerial: open.counted[0], MonthlySerial: open.counted[1]}
-	s.unrecorded = append(s.unrecorded, block.Operation{Kind: block.KindReturnEscrow, From: open.to, To: open.key.From, Amount: open.amount, Details: details})
+	record := block.Operation{Kind: block.KindReturnEscrow, From: open.to, To: open.key.From, Amount: open.amount, Details: details}
+	if s.settings.Format >= block.Format6 {
+		record.Reference = rejected.Reference
+		record.InheritLabels(rejected.GetLabels())
+	}
+	s.unrecorded = append(s.unrecorded, record)
 	return nil
 }
 

@@ -275,7 +275,7 @@ func (s *statementScan) addBlockPart(part *store.BlockPart) {
 				return
 			}
 			payment := operation.NewCredit(to, amount)
-			if operation.Kind == block.KindOverflow && operation.From == s.account {
+			if operation.Kind == block.KindOverflow && operation.From == s.account && operation.GetLabels().ExternalID == "" {
 				if externalIDs == nil {
 					externalIDs = s.listExternalIDs(part)
 				}
@@ -288,7 +288,7 @@ func (s *statementScan) addBlockPart(part *store.BlockPart) {
 	}
 }
 
-// listExternalIDs returns those of the payments that the account has received in part. The record of a diversion has no text, but
+// listExternalIDs returns those of the payments that the account has received in part. Before block.Format6, the record of a diversion has none, but
 // is in the block of its credit, so the search finds both.
 func (s *statementScan) listExternalIDs(part *store.BlockPart) map[block.Key]string {
 	externalIDs := make(map[block.Key]string)
