@@ -4,6 +4,19 @@
 // release writes and sends only what the active version allows, so processes of adjacent releases run together, and
 // each can return to the earlier release until the next version is activated. CONTRIBUTING.md has the rules.
 //
+// # What cluster version 6 changes
+//
+//   - Blocks have block.Format6. A diversion and the return of an escrow have the labels of their payment, and a debit
+//     marks the limits against which it does not count. A substitute pays a kept refund from its escrow, marks a debit
+//     whose payer is lost, and counts a hold's later captures once.
+//   - Replicas answer probes of their epoch and queries for open escrows. A leader's reply names its first unproposed
+//     block, and a body names its leader's epoch.
+//   - Nodes refuse the closure of an account with an open escrow, and the feed shows a member whose escrow has timed out
+//     as it was submitted.
+//   - The configuration has the ended UTC offsets, and a token has the rate limits of its creators. A token without
+//     payers needs all_payers.
+//   - A forced recovery records how many heights of the old generation it could not confirm.
+//
 // # What cluster version 5 changes
 //
 //   - Blocks have block.Format5, with tagged fields, assets, limit profiles, diversions, escrows, adjustable holds and the
