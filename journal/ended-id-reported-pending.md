@@ -28,6 +28,16 @@ The old leader then still confirms, until it refuses new operations after 3 s wi
 **Cost.** A call that shows pending receipts waits for the slower of the forward and the probe. Each router has one probe in flight for each shard. No final receipt waits for one.
 An operation is no longer accepted while both the replicas' majority and the orderers are out of reach.
 
+The first version probed for every forward of a stream, and I had guessed that one probe in flight would be cheap. It was not, so a busy stream now probes once in each tick of 25 ms.
+`pollard bench` on streams: 10,000 transfers/s for 10 s, 4 shards, proofs of 0.2 s, and the whole cluster on 4 cores of a busy machine. Each version ran three times, alternating with a build without confirmations.
+
+| Version | CPU time of the nodes | That of the build without | Accepted p50 | Final p99 |
+| --- | --- | --- | --- | --- |
+| A probe for each forward | 12.0 to 12.4 s | 8.7 to 9.4 s | Not recorded | Not recorded |
+| **One for each tick** | 8.1 to 9.0 s | 8.9 to 9.1 s | 18 ms, against 2 ms | 1.16 to 1.43 s, against 1.31 to 1.65 s |
+
+`WAIT_ACCEPTED` and a quiet stream still probe at once. Their cost under load was not measured.
+
 **A scenario that needed the bug.** `OfferDroppedBlocks` had an isolated leader accept its marker. That leader now keeps the orderers until it has, and still reaches no replica or prover.
 
 **A test that this uncovered.** `TestCopyBetweenRegionsTakesLargerChunks` failed once the probes had changed the schedule. It failed for 14 of 60 seeds before this change, and for 16 after it.

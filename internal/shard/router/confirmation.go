@@ -25,8 +25,9 @@ import (
 type confirmer struct {
 	// waiting has the submissions with withheld receipts, and finished ones until the next release.
 	waiting []*submission
-	// neededSequence is the greatest that needs a probe, and probedSequence that of the last probe.
+	// neededSequence is the greatest that needs a probe before the next tick. The last probe had probedSequence, and left at probeTime.
 	neededSequence, probedSequence uint64
+	probeTime                      time.Time
 	// answeredSequences has, for each replica, the last probe at which it knew of no later epoch or configuration than the router.
 	answeredSequences map[string]uint64
 
@@ -53,7 +54,10 @@ func (r *Router) maybeStartConfirming(current *submission, now time.Time) {
 		return
 	}
 	current.isConfirming = true
-	r.confirmer.neededSequence = max(r.confirmer.neededSequence, current.sequence)
+	// Busy streams leave their probes to the ticks. One for each forward would add a third to a node's CPU time.
+	if c := &r.confirmer; current.options.Wait == receipt.WaitAccepted || now.Sub(c.probeTime) >= TickInterval {
+		c.neededSequence = max(c.neededSequence, current.sequence)
+	}
 	if current.unansweredCount < current.unfinishedCount {
 		r.releaseReceipts(current)
 	}
@@ -148,7 +152,7 @@ func (r *Router) maybeProbeReplicas() {
 
 func (r *Router) probeReplicas() {
 	c := &r.confirmer
-	c.probedSequence = r.submissions.lastSequence
+	c.probedSequence, c.probeTime = r.submissions.lastSequence, r.Loop.Now()
 	probe := &wire.EpochProbe{Shard: uint32(r.Shard), Incarnation: r.Incarnation, Sequence: c.probedSequence}
 	for _, name := range r.listProbedReplicas() {
 		if name != r.status.Leader {
@@ -193,7 +197,7 @@ func (r *Router) askChain(current *submission) {
 	})
 }
 
-// tickConfirmations repeats a probe that may be lost, and turns to the orderers once the replicas are overdue.
+// tickConfirmations sends a probe that is deferred or may be lost, and turns to the orderers once the replicas are overdue.
 func (r *Router) tickConfirmations(now time.Time) {
 	c := &r.confirmer
 	needsProbe := false

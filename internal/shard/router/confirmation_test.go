@@ -105,10 +105,12 @@ func TestReplicasConfirmAPendingReceiptWithoutTheOrderers(t *testing.T) {
 		c.requireStatuses(receipt.StatusAccepted)
 
 		// That probe has preceded the second call. The next one is answered before the forward.
+		c.runFor(TickInterval)
 		c.submitTransfer(wait)
 		c.acceptInBlock6(6)
 		c.requireStatuses(receipt.StatusAccepted)
 		c.answerProbe(&wire.EpochProbeReply{Epoch: 1})
+		c.runFor(TickInterval)
 		c.submitTransfer(wait)
 		c.answerProbe(&wire.EpochProbeReply{Epoch: 1})
 		c.acceptInBlock6(6)
@@ -178,5 +180,22 @@ func TestWithheldReceiptThatIsDroppedIsResent(t *testing.T) {
 		if len(c.ids) != 2 {
 			t.Errorf("wait %d: %d forwards were sent, expected 2", wait, len(c.ids))
 		}
+	}
+}
+
+func TestBusyStreamSendsOneProbeInEachTick(t *testing.T) {
+	const callCount, followerCount = 10, 2
+	c := newConfirmingRouter(t, version.V6, receipt.WaitOutcome)
+	for range callCount - 1 {
+		c.answerProbe(&wire.EpochProbeReply{Epoch: 1})
+		c.acceptInBlock6(6)
+		c.submitTransfer(receipt.WaitOutcome)
+	}
+	c.acceptInBlock6(6)
+	c.requireStatuses(receipt.StatusAccepted)
+	c.runFor(TickInterval)
+	c.answerProbe(&wire.EpochProbeReply{Epoch: 1})
+	if len(c.statuses) != callCount || len(c.probes) != 2*followerCount {
+		t.Errorf("%d calls have a receipt after %d probes, expected %d after %d", len(c.statuses), len(c.probes), callCount, 2*followerCount)
 	}
 }
