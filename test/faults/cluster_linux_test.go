@@ -40,9 +40,10 @@ const (
 type testCluster struct {
 	*harness.Cluster
 	*network
-	t        *testing.T
-	workload *history.Workload
-	location string
+	t            *testing.T
+	workload     *history.Workload
+	location     string
+	topologyPath string
 	// isDown has the processes that the scenario has ended. The exit of any other fails the test.
 	isDown    map[string]bool
 	slowDisks []*slowDisk
@@ -95,7 +96,10 @@ func startCluster(t *testing.T, s scenario) *testCluster {
 	}
 	harness.RunCommand(t, arguments...).RequireSuccess(t)
 	c.startProxies(directory)
-	c.Cluster = harness.Deploy(t, directory)
+	c.Cluster, c.topologyPath = harness.Deploy(t, directory), topologyPath
+	if s.prepare != nil {
+		s.prepare(c)
+	}
 
 	config, err := history.LoadConfig(c.GetClientConfigPath())
 	harness.RequireNoError(t, err)

@@ -12,7 +12,8 @@
 // Every rule of package history applies in every scenario. These rules and scenarios target the promises of
 // docs/guarantees.md:
 //
-//	P1  finality, evidence           KillAll, KillDuringRecovery, AdoptSingleCopy, and all with Disk in the name
+//	P1  finality, evidence           KillAll, KillDuringRecovery, AdoptSingleCopy, SealAmidFaults, and all with
+//	                                 Disk, Lost or Discard in the name
 //	P2  balance, chain               IsolateLeaders, OldDiskOfLastOrderer
 //	P3  supply, balance, execution   DelayAndCloseConnections, KillAllReplicasOfShard
 //	P4  acceptance, real-time,       PauseLeaders, DelayDeposedLeader, OfferDroppedBlocks, AdoptAfterFaults,

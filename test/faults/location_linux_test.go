@@ -52,11 +52,19 @@ func failUploaders(c *testCluster) {
 	}
 }
 
-// interruptLocation replaces the location's directory with a file, and restarts every process meanwhile.
-func interruptLocation(c *testCluster) {
+// unmountLocation replaces the location's directory with a file.
+func (c *testCluster) unmountLocation() (mount func()) {
 	harness.RequireNoError(c.t, os.Rename(c.location, c.location+".unmounted"))
 	// An upload can create the directory again between two calls.
 	c.waitUntil(func() error { return errors.Join(os.RemoveAll(c.location), os.WriteFile(c.location, nil, 0o600)) })
+	return func() {
+		c.waitUntil(func() error { return cmp.Or(os.RemoveAll(c.location), os.Rename(c.location+".unmounted", c.location)) })
+	}
+}
+
+// interruptLocation restarts every process while the location is unmounted.
+func interruptLocation(c *testCluster) {
+	mount := c.unmountLocation()
 	c.requireProgressDuringFault()
 	before := c.getStatus("node-1")
 	c.killProcesses(c.listNames("")...)
@@ -65,7 +73,7 @@ func interruptLocation(c *testCluster) {
 	if after := c.getStatus("node-1"); after.GetHistory().GetColdHeight() != before.GetHistory().GetColdHeight() || len(after.GetProblems()) == 0 {
 		c.t.Errorf("without the location, the history went from %v to %v, with the problems %q", before.GetHistory(), after.GetHistory(), after.GetProblems())
 	}
-	c.waitUntil(func() error { return cmp.Or(os.RemoveAll(c.location), os.Rename(c.location+".unmounted", c.location)) })
+	mount()
 }
 
 // requireRestorable compares a read-only copy from the location with the cluster.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -32,7 +33,7 @@ type network struct {
 	// ctx outlasts the test's own context, so that the report of a failure sees a connected cluster.
 	ctx context.Context
 	// identities has the certificate of each process. The proxies terminate TLS with them, because only
-	// the client certificate shows which process has dialed.
+	// the client certificate shows which process has dialed. The map is replaced under mutex, and never modified.
 	identities map[string]tls.Certificate
 	proxies    []proxy
 	trace      *blockTrace
@@ -94,12 +95,19 @@ func (n *network) addProcess(name string, hasAPI bool) map[string]any {
 	return fields
 }
 
+func (n *network) loadIdentity(clusterDirectory, process string) {
+	path := filepath.Join(clusterDirectory, "config", process, "identity.pem")
+	identity, err := tls.LoadX509KeyPair(path, path)
+	harness.RequireNoError(n.t, err)
+	n.updateState(func() {
+		n.identities = maps.Clone(n.identities)
+		n.identities[process] = identity
+	})
+}
+
 func (n *network) startProxies(clusterDirectory string) {
 	for _, p := range n.proxies {
-		path := filepath.Join(clusterDirectory, "config", p.process, "identity.pem")
-		identity, err := tls.LoadX509KeyPair(path, path)
-		harness.RequireNoError(n.t, err)
-		n.identities[p.process] = identity
+		n.loadIdentity(clusterDirectory, p.process)
 	}
 	for _, p := range n.proxies {
 		go func() {
@@ -125,8 +133,10 @@ func (n *network) serveConnection(p proxy, downstream net.Conn) {
 	defer cancel()
 	dial := link{clientName, p.process}
 	if !p.isAPI {
+		var identities map[string]tls.Certificate
+		n.updateState(func() { identities = n.identities })
 		server := tls.Server(downstream, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return &tls.Config{Certificates: []tls.Certificate{n.identities[p.process]}, ClientAuth: tls.RequireAnyClientCert, NextProtos: hello.SupportedProtos}, nil
+			return &tls.Config{Certificates: []tls.Certificate{identities[p.process]}, ClientAuth: tls.RequireAnyClientCert, NextProtos: hello.SupportedProtos}, nil
 		}})
 		if server.HandshakeContext(ctx) != nil {
 			return
@@ -137,7 +147,7 @@ func (n *network) serveConnection(p proxy, downstream net.Conn) {
 		if state.NegotiatedProtocol != "" {
 			config.NextProtos = []string{state.NegotiatedProtocol}
 		}
-		for name, identity := range n.identities {
+		for name, identity := range identities {
 			if identity.Leaf.Equal(state.PeerCertificates[0]) {
 				dial.sender, config.Certificates = name, []tls.Certificate{identity}
 			}

@@ -26,6 +26,10 @@ type scenario struct {
 	// hasLocation gives the cluster a history location with a retention of one second.
 	hasLocation bool
 	runsAlone   bool
+	// prepare, if set, runs before the workload starts.
+	prepare func(*testCluster)
+	// endsCluster means that injectFaults finishes the workload, since the cluster cannot heal.
+	endsCluster bool
 }
 
 var scenarios = []scenario{
@@ -87,6 +91,12 @@ var scenarios = []scenario{
 	{name: "OldDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareOldDisk)), hasLocation: true},
 	{name: "EmptyDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareEmptyDisk)), hasLocation: true},
 
+	{name: "RecoverLostRegion", injectFaults: recoverLostRegion, hasLocation: true},
+	{name: "RecoverLostMajority", injectFaults: recoverLostMajority},
+	{name: "DiscardUploadedShard", injectFaults: discardUploadedShard, hasLocation: true, nodeCount: 6},
+	{name: "KillAllAfterLostBlocks", prepare: discardLostBlocks, injectFaults: killAll, hasLocation: true, nodeCount: 6},
+	{name: "SealAmidFaults", injectFaults: sealAmidFaults, hasLocation: true, endsCluster: true},
+
 	// These need a series of calls without a refusal or a timeout, so on a busy machine no shard may wait for a worker.
 	{name: "HAProxy", injectFaults: failNodesBehindHAProxy, workersPerProver: 3},
 	{name: "Nginx", injectFaults: failNodesBehindNginx, workersPerProver: 3},
@@ -109,6 +119,9 @@ func TestScenarios(t *testing.T) {
 			c := startCluster(t, s)
 			c.waitForProgress()
 			s.injectFaults(c)
+			if s.endsCluster {
+				return
+			}
 			c.healCluster()
 			c.requireTimelyOutcomes()
 			c.finishWorkload()

@@ -166,6 +166,10 @@ func (c *checker) indexCalls() {
 		case "":
 			c.incrementCount("responses", strings.TrimSuffix(string(call.Request.ProtoReflect().Descriptor().Name()), "Request"))
 		case "invalid_argument", "out_of_range", "not_found", "unauthenticated", "permission_denied", "failed_precondition":
+			if c.record.SealTime != 0 && call.End > c.record.SealTime && call.ErrorCode == "failed_precondition" && strings.Contains(call.Error, "sealed") {
+				c.incrementCount("errors", "sealed")
+				continue
+			}
 			// The workload's requests are valid, and name only accounts, heights and cursors that a response has shown.
 			c.reportViolation(RuleRefusal, "%v: a valid request failed permanently: %s", call, call.Error)
 		default:

@@ -52,7 +52,8 @@ func (c *checker) checkFoundHeights() {
 	for call, response := range selectResponses[*api.FindHeightResponse](c.record) {
 		requestedTime := call.Request.Message.(*api.FindHeightRequest).Time.AsTime()
 		found, next := c.blocks[response.Height], c.blocks[response.Height+1]
-		if found == nil || found.OrderedAt.AsTime().After(requestedTime) || response.Final && !next.GetOrderedAt().AsTime().After(requestedTime) {
+		endsChain := c.record.SealTime != 0 && response.Height == c.record.ClosingHeight
+		if found == nil || found.OrderedAt.AsTime().After(requestedTime) || response.Final && !endsChain && !next.GetOrderedAt().AsTime().After(requestedTime) {
 			c.reportViolation(RuleChain, "%v: time %v has the answer {%v}, but that block is {%v} and the next {%v}", call, requestedTime, response, found, next)
 		}
 	}

@@ -37,6 +37,8 @@ type Record struct {
 	OpeningHeight uint64
 	// ClosingHeight is the height of a transfer that was sent after all other submissions had ended.
 	ClosingHeight uint64
+	// SealTime, unless 0, precedes a seal of the chain. ClosingHeight is then the chain's last one.
+	SealTime time.Duration `json:",omitzero"`
 	// OpeningVersion is the cluster version at the start.
 	OpeningVersion uint32
 	// HasRelease5Nodes is for a test of upgrades to set. Such a node can report an ended ID as pending, and show a closure early.

@@ -62,6 +62,8 @@ type Workload struct {
 	generation atomic.Pointer[uint32]
 	// feedCursor belongs to the client that follows the feed.
 	feedCursor string
+	// sealedCursor follows the last block of a sealed chain, which may have no event.
+	sealedCursor string
 
 	mutex sync.Mutex
 	// height is the greatest height in any response.

@@ -15,18 +15,26 @@ const pageSize = 1000
 func (w *Workload) Finish(ctx context.Context) (*Record, error) {
 	w.stopClients()
 	defer w.closeConnections()
-	for _, step := range []struct {
+	type closingStep struct {
 		name string
 		run  func(context.Context) error
-	}{
+	}
+	steps := []closingStep{
 		{"look up every operation", w.settleOperations},
 		{"repeat every account creation", w.settleCreations},
 		{"wait until credits are consumed and holds have expired", w.settleAccounts},
 		{"order the closing transfer", w.orderClosingTransfer},
+	}
+	readSteps := []closingStep{
 		{"list the blocks", w.readReferenceBlocks},
 		{"read the feed", w.readReferenceFeed},
 		{"read the closing balances", w.readClosingBalances},
-	} {
+	}
+	if w.record.SealTime != 0 {
+		steps = []closingStep{{"read the sealed height", w.readSealedHeight}}
+		readSteps = append(readSteps, closingStep{"look up the pairs' ordered transfers", w.settlePairTransfers})
+	}
+	for _, step := range append(steps, readSteps...) {
 		if err := step.run(ctx); err != nil {
 			return w.record, fmt.Errorf("%s: %w", step.name, err)
 		}
@@ -35,11 +43,50 @@ func (w *Workload) Finish(ctx context.Context) (*Record, error) {
 	return w.record, nil
 }
 
+// ExpectSeal must precede a seal of the chain. That orders no further operation, so Finish then only reads.
+func (w *Workload) ExpectSeal() { w.record.SealTime = w.GetTime() }
+
+func (w *Workload) readSealedHeight(ctx context.Context) error {
+	return w.retryOnAnyNode(ctx, func(node int) error {
+		response, err := w.getAccounts(ctx, node, &api.GetAccountsRequest{Ids: w.record.Accounts})
+		if err != nil {
+			return err
+		}
+		w.record.ClosingHeight = response.GetHeight()
+		stream, err := w.nodes[node].WatchTransfers(ctx, &api.WatchTransfersRequest{FromHeight: new(response.GetHeight() + 1)})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		first, err := stream.Receive()
+		w.sealedCursor = first.GetCursor()
+		return err
+	})
+}
+
 func (w *Workload) settleOperations(ctx context.Context) error {
 	var unsettled []*api.Transfer
 	for key := range w.epochs {
 		unsettled = append(unsettled, &api.Transfer{Id: key.id, From: key.from})
 	}
+	return w.settleKeys(ctx, unsettled)
+}
+
+// settlePairTransfers gets the receipts that the check of linearizability needs. A sealed chain leaves other operations unsettled for good.
+func (w *Workload) settlePairTransfers(ctx context.Context) error {
+	var keys []*api.Transfer
+	for call, response := range selectResponses[*api.WatchTransfersResponse](w.record) {
+		for _, event := range response.GetEvents() {
+			payer := event.GetTransfer().GetFrom()
+			if call.IsReference && slices.ContainsFunc(w.record.Pairs, func(pair [2]uint64) bool { return slices.Contains(pair[:], payer) }) {
+				keys = append(keys, &api.Transfer{Id: event.GetTransfer().GetId(), From: payer})
+			}
+		}
+	}
+	return w.settleKeys(ctx, keys)
+}
+
+func (w *Workload) settleKeys(ctx context.Context, unsettled []*api.Transfer) error {
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		for len(unsettled) > 0 {
 			page := unsettled[:min(len(unsettled), pageSize)]

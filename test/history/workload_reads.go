@@ -160,6 +160,9 @@ func (w *Workload) followFeed(ctx context.Context, node int, cursor *string, isR
 			return err
 		}
 		*cursor = response.Cursor
+		if isReference && w.sealedCursor != "" && response.Cursor == w.sealedCursor {
+			return nil
+		}
 		if count := len(response.Events); isReference && count > 0 && response.Events[count-1].Height >= w.record.ClosingHeight {
 			return nil
 		}

@@ -219,15 +219,19 @@ func (s *simulation) requireUnchanged(refusal error, lost []*machine) {
 	}
 }
 
+func (s *simulation) waitForFirstUpload() {
+	s.waitUntilResolved(func() string {
+		if s.openLocation().Height == 0 {
+			return "the location has no block"
+		}
+		return ""
+	})
+}
+
 func runLostBlocksScenario(t *testing.T, script func(*simulation), overrides ...func(*parameters)) {
 	t.Helper()
 	runLossScenario(t, func(s *simulation) {
-		s.waitUntilResolved(func() string {
-			if s.openLocation().Height == 0 {
-				return "the location has no block"
-			}
-			return ""
-		})
+		s.waitForFirstUpload()
 		script(s)
 		if *printCoverage {
 			s.deferCheck(func(*model) error {

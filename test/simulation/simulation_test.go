@@ -152,10 +152,12 @@ func (s *simulation) runRandomRounds() {
 
 // injectFaults starts overlapping faults for some seconds and then ends them all. Each round uses only a
 // few kinds, since with all of them at once the cluster would do little but wait.
-func (s *simulation) injectFaults() {
-	enabled := drawSubset(s.Scheduler, drawElement(s.Scheduler, 2, 4, 8, len(faults)), faults)
-	if s.hasLocation {
-		enabled = append(enabled, drawSubset(s.Scheduler, drawElement(s.Scheduler, 0, 1, len(faultsOfLocation)), faultsOfLocation)...)
+func (s *simulation) injectFaults() { s.injectFaultsFrom(faults, faultsOfLocation) }
+
+func (s *simulation) injectFaultsFrom(general, ofLocation []fault) {
+	enabled := drawSubset(s.Scheduler, drawElement(s.Scheduler, 2, 4, 8, len(general)), general)
+	if s.hasLocation && len(ofLocation) > 0 {
+		enabled = append(enabled, drawSubset(s.Scheduler, drawElement(s.Scheduler, 0, 1, len(ofLocation)), ofLocation)...)
 	}
 	maxInterval := drawElement(s.Scheduler, time.Second, 2*time.Second, 3*time.Second)
 	var undoFunctions []func()
