@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
@@ -25,9 +26,11 @@ type coldRead struct {
 	read   func(*store.Store) error
 }
 
-func newColdRead(timeout time.Duration, read func(*store.Store) error) *coldRead {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	return &coldRead{ctx: ctx, cancel: cancel, read: read}
+// newColdRead measures timeout on the clock of loop, so that a simulation does not depend on the host's speed.
+func newColdRead(loop eventloop.Loop, timeout time.Duration, read func(*store.Store) error) *coldRead {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	loop.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return &coldRead{ctx: ctx, cancel: func() { cancel(nil) }, read: read}
 }
 
 func (c *coldRead) run(source *store.Store) error {
@@ -57,7 +60,7 @@ func (r *reader) startReadWithFallback(request *readRequest, class readClass, re
 
 // startColdRead is startRead for a read that may wait for the location.
 func (r *reader) startColdRead(request *readRequest, class readClass, read func(*store.Store) error, done func(error)) {
-	cold := newColdRead(class.coldTimeout, read)
+	cold := newColdRead(r.env.Loop, class.coldTimeout, read)
 	request.cancellations = append(request.cancellations, cold.cancel)
 	r.startRead(request, class.cold, 0, cold.run, func(err error) {
 		r.storage.recordColdRead(err)
@@ -116,7 +119,7 @@ func (t *leadership) startInputRead(current *epochState, read *leader.Read) {
 
 func (t *leadership) startColdInputRead(current *epochState, single *leader.Read) {
 	shard := t.env.Shard
-	cold := newColdRead(coldPointReadTimeout, func(source *store.Store) error { return readInputs(source, shard, single) })
+	cold := newColdRead(t.env.Loop, coldPointReadTimeout, func(source *store.Store) error { return readInputs(source, shard, single) })
 	t.storage.startRead(workpool.ClassColdPoint, single.Caller, 0, cold.run, func(err error) {
 		t.storage.recordColdRead(err)
 		// Only the leader knows whether a capture needs its hold's record.
@@ -147,7 +150,7 @@ func (t *leadership) startOrderedPeriodRead(current *epochState, request *leader
 			finish(err)
 			return
 		}
-		start(workpool.ClassColdPoint, 0, newColdRead(stateReadTimeout, read).run, func(err error) {
+		start(workpool.ClassColdPoint, 0, newColdRead(t.env.Loop, stateReadTimeout, read).run, func(err error) {
 			t.storage.recordColdRead(err)
 			finish(err)
 		})

@@ -88,7 +88,7 @@ func (c *committer) readLocation(readBlocks func(*store.Store) ([]store.Exported
 	}
 	first, storeID, config, shard := c.storage.tip.Header.Number+1, c.storage.id, c.env.view.Config, c.env.Shard
 	var blocks []store.ExportedBlock
-	read := newColdRead(historyReadTimeout, func(source *store.Store) (err error) {
+	read := newColdRead(c.env.Loop, historyReadTimeout, func(source *store.Store) (err error) {
 		if blocks, err = readBlocks(source); err == nil {
 			blocks, err = selectAllowedBlocks(config, shard, blocks)
 		}
