@@ -27,8 +27,12 @@ That is two rounds for four orders, and 250 for the batch. Each way out changes 
 | An escrow overtakes its payer's earlier group if the funds cover both | The statement shows another order, and a concurrent debit makes the earlier group fail instead of the later one |
 
 **Cost.** A group behind more than 16 unfinished plain payments of its payers in the same batch waits for them before it funds its escrows: one more round each time.
+An independent test measured it: 50 periods of 20 payments and one group of the same payer took 34 s instead of 1.2 s, in one run each on a busy machine.
+A window that doubles while nothing is rejected would restore most of that, but lets a group expire if the overspending starts late. The slow and right variant stays.
 
 **Still open.** Groups that share a first payer are all funded at once. If that payer overspends in every other one, each rejection takes a round on its shard, and over a minute of those still expires the last groups.
+So do the plain payments of an earlier batch of the stream, which the estimate does not count: at 3 s proofs, a group behind 44 of them, every second one overspending, expired.
+Both, and the cost above, come from estimating at the node. The next thing to try is a coordinator that expires no escrow whose group is in its own queue, which changes execution.
 A resend of a whole batch repeats each finished round in a few milliseconds. With thousands of rounds that could exceed a short timeout, unless the caller leaves out the groups that have ended. That was not run.
 
 **A test depended on the bug.** `OpenEscrows` kept escrows open behind 1,000 slow groups. It now pauses the provers until its call has ended.

@@ -101,17 +101,17 @@ func (m *model) applyReturn(entry *block.Entry, recorded *block.Operation) error
 
 // mayBeRefused reports whether some submission of a group's member can have been refused for good. A group with escrows is then rejected.
 func (m *model) mayBeRefused(member *block.Operation) bool {
-	return !m.states[0][member.From].exists || m.needsAdmin(member) || m.accounts[member.To].closed || m.adjustsHoldOfClosedPayee(member) ||
+	return !m.states[0][member.From].exists || m.needsAdmin(member) || m.accounts[member.To].closed || m.raisesHoldOfClosedPayee(member) ||
 		slices.ContainsFunc(member.Details.Legs, func(leg block.Leg) bool { return m.accounts[leg.To].closed }) ||
 		slices.ContainsFunc(m.attemptsByKey[member.Key()], func(other *attempt) bool {
 			return other.operation.Kind != block.KindCancel && !other.operation.IsSameRequest(member) || slices.ContainsFunc(other.receipts, followsUnknownPayer)
 		})
 }
 
-// adjustsHoldOfClosedPayee covers the payee that member does not name itself.
-func (m *model) adjustsHoldOfClosedPayee(member *block.Operation) bool {
+// raisesHoldOfClosedPayee covers the payee that member does not name itself.
+func (m *model) raisesHoldOfClosedPayee(member *block.Operation) bool {
 	hold := m.records[member.Details.Target]
-	return member.Kind == block.KindAdjustHold && hold != nil && m.accounts[hold.operation.To].closed
+	return member.Kind == block.KindAdjustHold && hold != nil && m.accounts[hold.operation.To].closed && m.computeDebit(member) > 0
 }
 
 // followsUnknownPayer reports whether answer is a refusal because of an earlier transfer of the call. checkRefusal checks that payer.

@@ -144,7 +144,8 @@ func (s *submission) isRepeatable(current *step) (hasUnknownPayer bool) {
 
 // startSteps returns the operations of the steps that can start now, and refuses those that never can.
 func (s *submission) startSteps(hasTime bool) (next batch) {
-	if s.waitingCount == 0 || s.isCheckingScopes {
+	// A call whose steps a scopeCheck has all decided must still leave the queues of its stream.
+	if s.waitingCount == 0 && len(s.entries) == 0 || s.isCheckingScopes {
 		return batch{}
 	}
 	next = s.startWaitingSteps(hasTime)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // submitStream makes one call of a stream for each of groups.
@@ -42,6 +43,34 @@ func TestCallsThatWaitForARefusedGroupAreRefused(t *testing.T) {
 	f.requireRouted("4")
 	if entries := options.Stream.(*Stream).newest; len(entries) > 0 {
 		t.Errorf("the stream has the entries %v, expected none", entries)
+	}
+}
+
+func TestDeniedGroupReleasesTheLaterCallsOfItsPayers(t *testing.T) {
+	for status, expected := range map[receipt.Status]struct{ routed, answer string }{
+		receipt.StatusNotFound: {"2", ""},
+		// The group is refused only temporarily, so its resend must precede the later call.
+		receipt.StatusUnknown: {"", "refused:unavailable"},
+	} {
+		f, options := newFixture(t), receipt.Options{Timeout: time.Minute, Stream: new(Stream)}
+		var completeReads []func()
+		f.routes.ReadAccountsIn = func(_ block.ShardID, ids []block.AccountID, _ query.Options, done func([]query.AccountResult)) {
+			account := query.AccountResult{Exists: true}
+			account.ID, account.Treasury = ids[0], true
+			completeReads = append(completeReads, func() { done([]query.AccountResult{account}) })
+		}
+		f.routes.LookUpIn = func(_ block.ShardID, _ []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
+			done([]receipt.Receipt{{Status: status}})
+		}
+		f.submitGroups(options, []block.AccountID{1, 2})
+		f.submitGroups(options, []block.AccountID{1})
+		for _, completeRead := range completeReads {
+			completeRead()
+		}
+		f.requireRouted(expected.routed)
+		if entries := options.Stream.(*Stream).newest; f.answers[2] != expected.answer || len(entries) > 0 {
+			t.Errorf("after the lookup status %v, the later call has the answer %q and the stream the entries %v, expected %q and none", status, f.answers[2], entries, expected.answer)
+		}
 	}
 }
 
