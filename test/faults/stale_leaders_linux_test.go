@@ -46,7 +46,8 @@ func (c *testCluster) payClosedAccountThroughStaleLeader(index int) {
 	var closer, lagging string
 	c.waitUntil(func() error {
 		shards := c.getStatus("node-1").Shards
-		if closer, lagging = shards[0].Leader, shards[1].Leader; closer == lagging {
+		closer, lagging = shards[0].Leader, shards[1].Leader
+		if closer == lagging {
 			return fmt.Errorf("%s leads shards 0 and 1, expected different leaders", closer)
 		}
 		return nil
