@@ -12,4 +12,9 @@ The limits are copied, so they outlast the creator's revocation. Tokens that wer
 | Require that the limits of a token's children sum to at most its own | It also needs the parent in the configuration, still doubles the rate, and refuses creations that work today |
 | Let no limited token create tokens | It removes a documented ability |
 
-**Tests.** `TestTokensShareTheRateOfTheirCreators` and `TestCreatedTokenRecordsTheLimitsOfItsCreators`.
+**The fix caused two bugs,** which an independent test of it found before any release.
+
+- Buckets were found by name, but refilled at the copied rate. After a creator was created again with 5,000 instead of 100 a second, one batch of it blocked its earlier tokens for 39 s. Buckets now belong to a name and a rate, and a refusal names the creators.
+- A repeated creation with `secretHash` was compared with the stored token including the creators' limits, so it got `already_exists` after `finish-upgrade`.
+
+**Tests.** `TestTokensShareTheRateOfTheirCreators`, `TestCreatedTokenRecordsTheLimitsOfItsCreators`, `TestSuccessorOfACreatorWithAnotherRateHasItsOwnBuckets` and `TestRepeatedCreationIgnoresTheLimitsOfItsCreators`.

@@ -92,11 +92,18 @@ func listCreatorLimits(caller *auth.Caller) (limits []*wire.CreatorLimit) {
 	return limits
 }
 
+// isSameRequest ignores CreatorLimits, which depend on the caller and the cluster version.
+func isSameRequest(stored, requested *wire.TokenConfig) bool {
+	requested = proto.CloneOf(requested)
+	requested.CreatorLimits = stored.GetCreatorLimits()
+	return proto.Equal(stored, requested)
+}
+
 // addToken does nothing if config has token already.
 func addToken(config *wire.Config, token *wire.TokenConfig, caller *auth.Caller, request *pollardv1.CreateTokenRequest) error {
 	for _, other := range config.GetTokens() {
 		switch {
-		case proto.Equal(other, token):
+		case isSameRequest(other, token):
 			return nil
 		case other.GetName() == token.GetName():
 			return connect.Errorf(connect.CodeAlreadyExists, "token %q already exists", token.GetName())

@@ -143,3 +143,14 @@ func TestCreatedTokenRecordsTheLimitsOfItsCreators(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedCreationIgnoresTheLimitsOfItsCreators(t *testing.T) {
+	m, s := newModel(t, 1, 6, 3, 3)
+	caller := &auth.Caller{Grant: auth.NewGrant(&wire.TokenConfig{Scopes: []string{"token", "read"}}), Name: "platform", RateLimit: 30}
+	_, hash := GenerateSecret()
+	request := &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: "shop", Scopes: []string{"read"}, RateLimit: 30, AllPayers: true}, SecretHash: hash}
+	for _, activeVersion := range []uint32{version.V5, version.V6} {
+		m.view.Config.ActiveVersion = activeVersion
+		requireNoError(t, getError(s.CreateToken(auth.WithCaller(t.Context(), caller), request)))
+	}
+}

@@ -134,8 +134,7 @@ func (c *Call) admitReads(count int) error {
 		return nil
 	}
 	c.controller.CountLimit(CauseTokenRate)
-	return connect.Errorf(connect.CodeResourceExhausted, "token %q is above its rate limit of %d reads a second: retry in %s",
-		c.token.Name, c.token.RateLimit, retryAfter)
+	return connect.Errorf(connect.CodeResourceExhausted, "%s: retry in %s", c.token.DescribeRateLimit("reads"), retryAfter)
 }
 
 // End releases what the call holds, except its open operations.

@@ -73,21 +73,14 @@ func (b *bucket) computeWait(maxDeficit, perSecond float64) time.Duration {
 type account struct {
 	// calls and data are separate, so that the open calls of a class leave memory for their own requests.
 	calls, data [classCount]memoryShare
-	// Each of these gets the token's whole rate, so that its reads block neither its payments nor the live page.
-	reads, statusReads, operations bucket
-	waste                          bucket
-	readLoad, operationLoad        recentRate
-	surge                          tokenSurge
-	slots                          tokenSlots
+	// bucketsByRate has an entry for each rate limit that the name has had, since the tokens of a revoked creator keep its rate.
+	bucketsByRate           map[uint64]*rateBuckets
+	waste                   bucket
+	readLoad, operationLoad recentRate
+	surge                   tokenSurge
+	slots                   tokenSlots
 	// largeRequestCount is the number of large submissions between their first bytes and their admission.
 	largeRequestCount atomic.Int64
-}
-
-func (a *account) getReadBucket(class Class) *bucket {
-	if class == ClassStatus {
-		return &a.statusReads
-	}
-	return &a.reads
 }
 
 // Meter reports the present waits. Its functions must be safe for concurrent use, and as cheap as an atomic load.
@@ -143,7 +136,7 @@ func NewPolicy(memoryBytes int64, coreCount int, meter Meter) *Policy {
 func (p *Policy) getAccount(name string) *account {
 	found, exists := p.accounts.Load(name)
 	if !exists {
-		created := new(account)
+		created := &account{bucketsByRate: map[uint64]*rateBuckets{}}
 		for class := range classCount {
 			created.calls[class] = memoryShare{budget: &p.memory, class: class}
 			created.data[class] = memoryShare{budget: &p.memory, class: class}
@@ -258,9 +251,6 @@ func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPr
 	}
 	p.operationShedder.recordWork(now, &payer.operationLoad, float64(decision.Count))
 	p.surges.recordOperations(now, &payer.surge, decision.Count, p.hasOtherPayer(now, payer))
-	if token.RateLimit == 0 {
-		payer.operations = bucket{}
-	}
 	decision.RetryAfter = p.takeOperations(&token, decision.Count, count-decision.Count)
 	return decision
 }

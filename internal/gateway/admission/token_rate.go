@@ -1,20 +1,44 @@
 package admission
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"time"
 )
 
-// iterateLimits yields the account and the rate of token, if it has a limit, and those of its creators.
-func (p *Policy) iterateLimits(token *Token) iter.Seq2[*account, float64] {
-	return func(yield func(*account, float64) bool) {
+// rateBuckets each get a token's whole rate, so that its reads block neither its payments nor the live page.
+type rateBuckets struct{ reads, statusReads, operations bucket }
+
+func (b *rateBuckets) getReadBucket(class Class) *bucket {
+	if class == ClassStatus {
+		return &b.statusReads
+	}
+	return &b.reads
+}
+
+// iterateLimits yields the buckets and the rate of token, if it has a limit, and those of its creators. The caller holds the mutex.
+func (p *Policy) iterateLimits(token *Token) iter.Seq2[*rateBuckets, float64] {
+	return func(yield func(*rateBuckets, float64) bool) {
 		for current := token; current != nil && current.RateLimit > 0; current = current.Creator {
-			if !yield(p.getAccount(current.Name), float64(current.RateLimit)) {
+			bucketsByRate := p.getAccount(current.Name).bucketsByRate
+			if bucketsByRate[current.RateLimit] == nil {
+				bucketsByRate[current.RateLimit] = new(rateBuckets)
+			}
+			if !yield(bucketsByRate[current.RateLimit], float64(current.RateLimit)) {
 				return
 			}
 		}
 	}
+}
+
+// DescribeRateLimit returns the subject of a refusal's message. unit is what the limit counts.
+func (t Token) DescribeRateLimit(unit string) string {
+	description := fmt.Sprintf("token %q is above its rate limit of %d %s a second", t.Name, t.RateLimit, unit)
+	for creator := t.Creator; creator != nil; creator = creator.Creator {
+		description += fmt.Sprintf(", or the %d that it shares with its creator %q", creator.RateLimit, creator.Name)
+	}
+	return description
 }
 
 // AdmitReads takes count elements from the token's rates for class and returns 0, or takes none and returns the

@@ -32,3 +32,19 @@ func TestTokensShareTheRateOfTheirCreators(t *testing.T) {
 		t.Errorf("the root's other tokens get %d operations and %d reads, expected the remaining 70", operationCount, readCount)
 	}
 }
+
+func TestSuccessorOfACreatorWithAnotherRateHasItsOwnBuckets(t *testing.T) {
+	getWait := func() time.Duration { return 0 }
+	merchant := Token{Name: "merchant", RateLimit: 100, Creator: &Token{Name: "platform", RateLimit: 100}}
+	for _, successorRate := range []uint64{5000, 0} {
+		policy, now := NewPolicy(1<<30, 64, Meter{GetCoreWait: getWait, GetProverWait: getWait}), time.Unix(1000, 0)
+		admit := func(token Token, count int) int {
+			return policy.AdmitOperations(now, token, count, func(count int) int { return count }).Count
+		}
+		admit(merchant, 60)
+		admit(Token{Name: "platform", RateLimit: successorRate}, 200)
+		if count := admit(Token{Name: "shop", RateLimit: 100, Creator: merchant.Creator}, 100); count != 40 {
+			t.Errorf("beside a successor with the rate %d, a created token gets %d operations, expected the remaining 40", successorRate, count)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -70,7 +69,7 @@ func admitOperations(ctx context.Context, callerErr error, count int, extendPref
 	case decision.Cause == admission.CauseTokenRate:
 		return decision.Count, &convert.RefusalError{
 			Reason: reasonRateLimited, RetryAfter: max(decision.RetryAfter, time.Millisecond),
-			Message: fmt.Sprintf("token %q is above its rate limit of %d operations a second", caller.Name, caller.RateLimit),
+			Message: caller.GetAdmissionToken().DescribeRateLimit("operations"),
 		}
 	case decision.Cause == admission.CauseSurge:
 		return 0, convert.NewRefusalError(receipt.RefusalOverloaded, "this token is far above its average rate")
