@@ -40,6 +40,10 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Ledger time when every clock is wrong](ledger-time.md)
 - [The ordering path at millions of transfers a second](ordering-throughput.md)
 - [One busy shard](one-busy-shard.md)
+- [A new node could be admitted before the orderers had synced its addition](ordering-addition-reported-before-its-fsync.md)
+- [Two ways in which a fork went unnoticed](ordering-two-missed-fork-detections.md)
+- [A forced recovery could drop or replace final blocks at the end of the log](recovery-drops-the-uncommitted-end.md)
+- [`cluster recover` took missing evidence for no objection](recovery-takes-missing-evidence-for-consent.md)
 
 ## Proofs
 
@@ -172,6 +176,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Release 5 against its goals](final-figures.md)
 - [Where the time goes at 60,000 transfers a second](where-the-time-goes.md)
 - [The national peak on separate machines](national-peak.md)
+- [Losses and the seal among the random faults](random-losses.md)
 
 ## Bugs
 
@@ -214,6 +219,17 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [An expired hold that still reserved money](wallet-expired-hold-blocks-payment.md)
 - [A merchant's feed without the rejected captures of its holds](wallet-feed-misses-rejected-capture.md)
 - [`verify` printed amount 0 and payee 0 for a capture](wallet-verify-capture-amount-zero.md)
+- [An account could be closed while its money was in escrow](closure-with-an-open-escrow.md)
+- [An ended group answered `in_escrow`, and an expired member looked like a cancellation](ended-escrow-reported-wrongly.md)
+- [A forced credit of block format 4 is diverted](forced-credit-of-format-4.md) **(open)**
+- [A healthy cluster rejected half of a batch of linked groups as expired](groups-expire-behind-their-batch.md) **(open)**
+- [A late debit counted although no limit applied to it](late-debit-without-a-limit.md)
+- [A late hold stays in the new sum after its void](late-hold-stays-in-the-sum.md) **(open)**
+- [A limit that was lowered after a final payment diverted that payment](later-request-overtakes-final-credit.md)
+- [A change of the UTC offset moved closed days](offset-change-moved-closed-days.md)
+- [The ledger's own records lacked their payment's labels](own-records-lack-labels.md) **(open)**
+- [A read hid the pending diversion of an account in debt](read-hides-a-pending-diversion.md)
+- [On one stream, a later batch overtook its payer's group across shards](stream-batch-overtakes-group.md)
 
 ### Imports and unique references
 
@@ -239,6 +255,8 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [Two Unicode forms of a unique reference named two accounts](unicode-forms-of-a-reference.md)
 - [A refused sign-up bound its reference to a treasury account](wallet-refused-signup-binds-reference.md)
 - [One stalled shard withheld every receipt of a sign-up batch](wallet-stalled-shard-withholds-signups.md)
+- [The import guessed what a file meant](import-guesses.md)
+- [A plain creation could take the ID of a unique reference or of the import's marker](plain-creation-takes-a-derived-id.md)
 
 ### API, SDK and commands
 
@@ -256,6 +274,13 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A second --to or --amount silently replaced the first](repeated-flags.md)
 - [A read that timed out could lack `context.DeadlineExceeded`](sdk-timeout-without-context-error.md)
 - [`pollard balance --json` printed generation 0 on a restored cluster](wallet-balance-json-generation-zero.md)
+- [The feed's filter tested other accounts than its events name](feed-filter-differs-from-its-events.md)
+- [The live page showed wrong or misleading amounts](live-page-misleads.md)
+- [`export`, `totals` and `audit` gave different account counts](reports-count-accounts-differently.md)
+- [The PostgreSQL sink accepted a revoked server, and refused ordinary URLs](sink-ignores-libpq-options.md)
+- [The PostgreSQL sink trusted its destination](sink-trusts-its-destination.md)
+- [The TypeScript SDK dropped getters, and read a foreign Date as 1970](typescript-drops-getters.md)
+- [A node's planned restart ended the caller's Node.js process](typescript-goaway-ends-the-process.md)
 
 ### Admission and overload
 
@@ -306,6 +331,12 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A revoked certificate worked at a process that was behind on the chain](revoked-certificate-behind-the-chain.md) **(a limit remains)**
 - [`token create` created its token again after that was revoked](token-create-undoes-revocation.md)
 - [A token could create a stronger one](token-creates-stronger-token.md)
+- [A delayed admin call without a version undid a later change](admin-call-without-a-version.md)
+- [The certificate of a deleted config directory could not be revoked](deleted-directory-cannot-be-revoked.md)
+- [A token without a payer's scope could cancel or complete another's group](denied-resend-ends-a-group.md)
+- [An empty list of payers granted every account](empty-payers-grant-all.md)
+- [A token multiplied its rate limit by creating tokens](token-multiplies-its-rate.md)
+- [The TypeScript SDK trusted a revoked node](typescript-trusts-a-revoked-node.md)
 
 ### Shard leaders and cluster changes
 
@@ -331,6 +362,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md) **(open)**
 - [A node that is short of CPU time keeps its shards](starved-node.md) **(open)**
+- [Replacing running nodes under their own names revoked the last copy](replacement-revokes-the-last-copy.md)
 
 ### Disks and stores
 
@@ -505,6 +537,8 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [One unreadable file or directory ended a restore](restore-unreadable-source.md)
 - [A read-only copy ordered blocks, and closed periods that it could not know](read-only-copy-diverges.md)
 - [The local restore of a TLS cluster served plain HTTP](restore-drops-tls.md)
+- [A denied group blocked its payers on the stream for good](denied-group-blocks-its-stream.md)
+- [An invalid linked group left its remote payer's money in escrow](invalid-group-strands-an-escrow.md)
 
 ### Lost blocks
 
@@ -535,3 +569,5 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [Fault checks that had been loosened](restored-fault-checks.md)
 - [Eight tests of the SDK could count an abandoned attempt](sdk-tests-count-abandoned-attempts.md)
 - [Tests that relied on one moment of a real cluster](tests-that-read-one-status.md)
+- [The history checker missed overtaking requests and early escrows](checker-misses-order-and-escrows.md)
+- [A cold read timed out on the host's clock inside the simulation](cold-read-uses-the-hosts-clock.md)
