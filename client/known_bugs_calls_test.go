@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
@@ -87,22 +84,4 @@ func TestKnownBugCancelledReadIsNotResent(t *testing.T) {
 	case <-time.After(10 * time.Second):
 	}
 	knownbug.ExpectFailure(t, "after its read was cancelled", err)
-}
-
-func TestKnownBugUnansweredCreationNamesNoNilID(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	ledger := openWithHandler(t, time.Minute, pollardv1connect.LedgerServiceCreateAccountsProcedure, func(_ http.ResponseWriter, request *http.Request) {
-		cancel()
-		<-request.Context().Done()
-	})
-	_, creationError := ledger.CreateAccount(ctx, client.NewAccount{Reference: "customer-1", Unique: true})
-	if creationError == nil {
-		t.Fatal("the creation has succeeded without an answer")
-	}
-	var err error
-	if strings.Contains(creationError.Error(), uuid.Nil.String()) {
-		err = fmt.Errorf("the error names the nil ID, which no node accepts: %w", creationError)
-	}
-	knownbug.ExpectFailure(t, "resend the same id", err)
 }

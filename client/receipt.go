@@ -97,7 +97,9 @@ func (r Receipt) String() string {
 	if r.Reason != "" {
 		text += " (" + r.Reason + ")"
 	}
-	text += " id=" + r.ID.String()
+	if r.ID != uuid.Nil {
+		text += " id=" + r.ID.String()
+	}
 	if r.From != 0 {
 		text += fmt.Sprintf(" from=%d", r.From)
 	}
@@ -131,7 +133,7 @@ func (r Receipt) String() string {
 // ToProto returns the receipt as the API's message.
 func (r Receipt) ToProto() *pollardv1.Receipt {
 	message := &pollardv1.Receipt{
-		Id: r.ID.String(), From: r.From, Status: r.Status, Shard: r.Shard, Reason: r.Reason, Message: r.Message,
+		Id: formatOptionalID(r.ID), From: r.From, Status: r.Status, Shard: r.Shard, Reason: r.Reason, Message: r.Message,
 		Epoch: r.Epoch, Number: r.Number, Height: r.Height, RetryAfterMs: uint32(r.RetryAfter.Milliseconds()),
 	}
 	if r.Account != 0 {
@@ -178,6 +180,9 @@ func (e *ReceiptError) Error() string {
 		return e.Receipt.String()
 	case e.Receipt.Reason == reasonBatchTooLarge:
 		return e.Receipt.String() + "; nothing was sent: split the batch"
+	case e.Receipt.ID == uuid.Nil:
+		// No node has reported the ID that it derives from a new account's reference.
+		return e.Receipt.String() + "; this or an earlier request may create the account: repeat it unchanged, without an id"
 	case e.Receipt.Status == StatusRefused && e.Receipt.RetryAfter == 0:
 		return e.Receipt.String() + "; this call had no effect, but an earlier one with this id may have"
 	case e.Receipt.Status == StatusRefused:

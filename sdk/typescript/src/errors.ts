@@ -20,10 +20,14 @@ export class ReceiptError extends Error {
   override name = "ReceiptError";
 
   constructor(readonly receipt: Receipt) {
-    const parts = [`operation ${receipt.id} is ${Status[receipt.status]}`, receipt.reason, receipt.message];
+    const subject = receipt.id === "" ? "the operation" : `operation ${receipt.id}`;
+    const parts = [`${subject} is ${Status[receipt.status]}`, receipt.reason, receipt.message];
     let advice = "; it may still take effect: resend the same id, or look it up";
     if (receipt.status === Status.REJECTED || receipt.reason === "invalid") {
       advice = "";
+    } else if (receipt.id === "") {
+      // No node has reported the ID that it derives from a new account's reference.
+      advice = "; this or an earlier request may create the account: repeat it unchanged, without an id";
     } else if (receipt.status === Status.REFUSED) {
       advice = "; this call had no effect, but an earlier one with this id may have";
     }

@@ -250,3 +250,11 @@ test("a lookup passes on the epoch of a pending receipt", async (context) => {
   const [receipt] = await ledger.getTransfers([{ id: createId(), from: 1, epoch: 3n }]);
   assert.equal(receipt.status, Status.DROPPED);
 });
+
+test("an unanswered creation by reference advises no ID", async (context) => {
+  const ledger = openLedger(context, await startNode(context, { createAccounts: waitForever }));
+  await assert.rejects(
+    ledger.createAccount({ reference: "customer-1", unique: true }, { timeoutMs: 300 }),
+    /the operation is \w+.*repeat it unchanged, without an id/,
+  );
+});
