@@ -207,7 +207,7 @@ func (s *session) prepareEventTopic(ctx context.Context, stored storedCheckpoint
 	case err != nil:
 		return err
 	case partitionCount < stored.PartitionCount:
-		return sink.PermanentError{Cause: fmt.Errorf("it has %d partitions, expected %d: if it was deleted, delete %s too", partitionCount, stored.PartitionCount, s.checkpointTopic)}
+		return s.explainMissingPartitions(ctx, partitionCount, topicID, stored)
 	case stored.TopicID != uuid.Nil && topicID != stored.TopicID:
 		return sink.PermanentError{Cause: fmt.Errorf("it was deleted and created again, so it lacks the delivered events: delete %s too", s.checkpointTopic)}
 	case partitionCount == 0:
@@ -226,6 +226,22 @@ func (s *session) prepareEventTopic(ctx context.Context, stored storedCheckpoint
 	}
 	s.partitionCount, s.topicID = partitionCount, topicID
 	return s.checkCleanupPolicy(ctx, s.topic, "delete")
+}
+
+// explainMissingPartitions returns a permanent error only if the topic was deleted. One broker's metadata may be stale, so
+// the controller must confirm a missing topic, by accepting a dry run of its creation.
+func (s *session) explainMissingPartitions(ctx context.Context, partitionCount int, topicID uuid.UUID, stored storedCheckpoint) error {
+	problem := fmt.Sprintf("it has %d partitions, expected %d", partitionCount, stored.PartitionCount)
+	if partitionCount == 0 {
+		responses, err := kadm.NewClient(s.producer).ValidateCreateTopics(ctx, brokerDefault, brokerDefault, nil, s.topic)
+		if err := errors.Join(err, responses.Error()); err != nil {
+			// err is not wrapped: a missing permission to create topics must not end the sink.
+			return fmt.Errorf("%s, but the controller does not confirm its deletion: %s", problem, err.Error())
+		}
+	} else if topicID != uuid.Nil && topicID == stored.TopicID {
+		return fmt.Errorf("%s: the broker's metadata is stale", problem)
+	}
+	return sink.PermanentError{Cause: fmt.Errorf("%s: if it was deleted, delete %s too", problem, s.checkpointTopic)}
 }
 
 func (s *session) checkTopicIsEmpty(ctx context.Context) error {

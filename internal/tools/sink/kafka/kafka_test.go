@@ -20,6 +20,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	"github.com/pollard-pay/pollard/internal/tools/sink"
 	"github.com/pollard-pay/pollard/internal/tools/sink/kafka"
 	"github.com/pollard-pay/pollard/internal/tools/sink/sinktest"
 )
@@ -174,3 +175,18 @@ func TestTLSAndSASLAuthenticateBothSides(t *testing.T) {
 }
 
 func BenchmarkCommit(b *testing.B) { sinktest.MeasureDestination(b, sinktest.StartKafka(b)) }
+
+func TestStaleMetadataIsATemporaryError(t *testing.T) {
+	t.Parallel()
+	for _, mayCreateTopics := range []bool{true, false} {
+		server, destination, session := startUsedKafka(t)
+		session.Close()
+		server.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Metadata}, Topic: sinktest.Topic, Err: kerr.UnknownTopicOrPartition, Count: -1})
+		if !mayCreateTopics {
+			server.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.CreateTopics}, Topic: sinktest.Topic, Err: kerr.TopicAuthorizationFailed, Count: -1})
+		}
+		if _, _, err := destination.Open(t.Context()); err == nil || errors.As(err, new(sink.PermanentError)) {
+			t.Errorf("mayCreateTopics is %t: the error is %v, expected a temporary one", mayCreateTopics, err)
+		}
+	}
+}

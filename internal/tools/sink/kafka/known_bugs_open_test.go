@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -57,20 +55,6 @@ func TestKnownBugOpenReadsOnlyTheTailOfTheCheckpoints(t *testing.T) {
 		err = fmt.Errorf("the read starts at offset %d, although the newest checkpoint is above offset %d", offset, fillerCount)
 	}
 	knownbug.ExpectFailure(t, "the read starts at offset 0,", err)
-}
-
-func TestKnownBugStaleMetadataIsATemporaryError(t *testing.T) {
-	t.Parallel()
-	server, destination, session := startUsedKafka(t)
-	session.Close()
-	server.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Metadata}, Topic: sinktest.Topic, Err: kerr.UnknownTopicOrPartition, Count: -1})
-	session, _, err := destination.Open(t.Context())
-	if err == nil {
-		session.Close()
-	} else if !errors.As(err, new(sink.PermanentError)) {
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "it has 0 partitions, expected 6", err)
 }
 
 // The test makes the calls of two sink.Run, in the order that results when Open takes longer than the delay of a retry.
