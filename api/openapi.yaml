@@ -1649,7 +1649,7 @@ components:
         totals:
           description: |-
             One element for each asset and code that has an account, in the order of ListAssets and then of codes. More than
-             65,536 fail the call with resource_exhausted: select one asset then.
+             65,536 fail the call with invalid_argument: select one asset then.
           items:
             $ref: '#/components/schemas/pollard.v1.Total'
           title: totals

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"io"
+	"iter"
 	"net/http"
 	"time"
 
@@ -21,6 +22,8 @@ type exchange struct {
 	// announcedBytes is the Content-Length of a request with one message, until the first read reserves it.
 	announcedBytes int64
 	isReserved     bool
+	// query is the query string of the request, which no method reads.
+	query string
 }
 
 type exchangeKey struct{}
@@ -32,6 +35,18 @@ func (g *Gateway) startExchange(ctx context.Context) (context.Context, *exchange
 }
 
 func getExchange(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
+
+// admitCall opens the call for token. The query string stays in memory like headers, and is charged as one of them.
+func (e *exchange) admitCall(token admission.Token, class admission.Class, headers iter.Seq2[string, []string]) error {
+	if e.query == "" {
+		return e.call.Admit(token, class, headers)
+	}
+	return e.call.Admit(token, class, func(yield func(string, []string) bool) {
+		if yield(":path", []string{e.query}) {
+			headers(yield)
+		}
+	})
+}
 
 func (e *exchange) Read(buffer []byte) (int, error) {
 	if e.announcedBytes > 0 && !e.isReserved {

@@ -184,6 +184,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	ctx, e := g.startExchange(request.Context())
+	e.query = request.URL.RawQuery
 	if peer := g.relay.SelectPeer(request, p.isStream); peer != nil && g.relayCall(ctx, p, e, peer, writer, request) {
 		return
 	}

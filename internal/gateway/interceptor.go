@@ -46,7 +46,7 @@ func (g *Gateway) serveCall(ctx context.Context, header *connect.Header, spec co
 	if err != nil {
 		return err
 	}
-	if err := guarded.exchange.call.Admit(holder.GetAdmissionToken(), p.class, header.All()); err != nil {
+	if err := guarded.exchange.admitCall(holder.GetAdmissionToken(), p.class, header.All()); err != nil {
 		return err
 	}
 	ctx = context.WithValue(auth.WithCaller(ctx, holder), rpc.ReplayKey{}, guarded.mayBeReplay)

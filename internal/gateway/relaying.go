@@ -40,7 +40,7 @@ func (g *Gateway) relayCall(ctx context.Context, p *policy, e *exchange, peer ht
 	}
 	// The peer applies the token's rate limit.
 	defer e.call.End()
-	if e.call.Admit(admission.Token{Name: holder.Name}, p.class, maps.All(request.Header)) != nil {
+	if e.admitCall(admission.Token{Name: holder.Name}, p.class, maps.All(request.Header)) != nil {
 		return false
 	}
 	// The transport buffers one window of a stream's messages.

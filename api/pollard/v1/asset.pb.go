@@ -298,7 +298,7 @@ type GetTotalsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// One element for each asset and code that has an account, in the order of ListAssets and then of codes. More than
-	// 65,536 fail the call with resource_exhausted: select one asset then.
+	// 65,536 fail the call with invalid_argument: select one asset then.
 	Totals []*Total `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty"`
 	// The cluster's generation, which changes with each restore.
 	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`

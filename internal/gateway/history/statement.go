@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"slices"
+	"unicode/utf8"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -107,12 +108,25 @@ func checkFirstHeight(request *pollardv1.ListEntriesRequest, lastHeight block.He
 	}
 }
 
-func parseStatementFilter(request *pollardv1.ListEntriesRequest, statement *wire.StatementQuery) error {
-	if size := len(request.GetReference()); request.Reference != nil && (size == 0 || size > block.MaxReferenceBytes) {
-		return connect.Errorf(connect.CodeInvalidArgument, "reference has %d bytes, expected 1 to %d", size, block.MaxReferenceBytes)
+// checkTextFilter also checks the encoding: the binary codec does not, and a query to a peer can carry only UTF-8.
+func checkTextFilter(field string, text *string, maxBytes int) error {
+	switch {
+	case text == nil:
+		return nil
+	case *text == "" || len(*text) > maxBytes:
+		return connect.Errorf(connect.CodeInvalidArgument, "%s has %d bytes, expected 1 to %d", field, len(*text), maxBytes)
+	case !utf8.ValidString(*text):
+		return connect.Errorf(connect.CodeInvalidArgument, "%s is not valid UTF-8", field)
 	}
-	if size := len(request.GetExternalId()); request.ExternalId != nil && (size == 0 || size > block.MaxExternalIDBytes) {
-		return connect.Errorf(connect.CodeInvalidArgument, "externalId has %d bytes, expected 1 to %d", size, block.MaxExternalIDBytes)
+	return nil
+}
+
+func parseStatementFilter(request *pollardv1.ListEntriesRequest, statement *wire.StatementQuery) error {
+	if err := checkTextFilter("reference", request.Reference, block.MaxReferenceBytes); err != nil {
+		return err
+	}
+	if err := checkTextFilter("externalId", request.ExternalId, block.MaxExternalIDBytes); err != nil {
+		return err
 	}
 	statement.Reference, statement.ExternalId = request.GetReference(), request.GetExternalId()
 	if request.Id == nil {

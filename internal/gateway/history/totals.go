@@ -70,7 +70,7 @@ func (s *Service) sumShardTotals(ctx context.Context, height block.Height, total
 			defer mutex.Unlock()
 			totals.AddAll(answer.GetTotals())
 			if len(totals) > query.MaxTotals {
-				return connect.Errorf(connect.CodeResourceExhausted, "the ledger has more than %d pairs of an asset and a code: select one asset", query.MaxTotals)
+				return connect.Errorf(connect.CodeInvalidArgument, "the ledger has more than %d pairs of an asset and a code: select one asset", query.MaxTotals)
 			}
 			return err
 		})
