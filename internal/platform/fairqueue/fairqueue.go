@@ -73,6 +73,13 @@ func (q *Queue[T]) PushFront(caller string, item T, cost int) {
 	current.queuedCost += cost
 }
 
+// SortFunc reorders the caller's items by compare, which must be a total order. The callers' turns do not change.
+func (q *Queue[T]) SortFunc(caller string, compare func(a, b T) int) {
+	if current := q.findFlow(caller); current != nil {
+		slices.SortFunc(current.entries[current.first:], func(a, b entry[T]) int { return compare(a.item, b.item) })
+	}
+}
+
 // Pop removes the next item of the first caller in turn that isEligible accepts. A nil isEligible accepts all.
 func (q *Queue[T]) Pop(isEligible func(caller string) bool) (item T, exists bool) {
 	index := slices.IndexFunc(q.flows, func(current *flow[T]) bool { return isEligible == nil || isEligible(current.caller) })

@@ -52,21 +52,21 @@ func (c *confirmer) record(confirmation Confirmation, height block.Height, err e
 	}
 }
 
-// advance consumes the credits that the newest answer requires, and then calls release for each request that it confirms.
-func (c *confirmer) advance(release func(*request)) {
+// advance consumes the credits that the newest answer requires, and then returns the requests that it confirms.
+func (c *confirmer) advance() (released []*request) {
 	if c.hasSkippedCredits && !c.env.isSuspended() {
 		c.confirmed, c.hasSkippedCredits = 0, false
 	}
 	if c.confirmed == c.answered || !c.sealer.consumeInboxThrough(c.height, c.sealer.admission.weightLimit) {
-		return
+		return nil
 	}
 	c.confirmed, c.confirmedHeight, c.hasSkippedCredits = c.answered, c.height, c.env.isSuspended()
 	c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool {
 		if !c.isConfirmed(waiting.call) {
 			return false
 		}
-		waiting.awaited = decided
-		release(waiting)
+		waiting.awaited, released = decided, append(released, waiting)
 		return true
 	})
+	return released
 }

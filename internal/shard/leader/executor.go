@@ -121,7 +121,7 @@ func (e *executor) queueForward(forward *Forward) {
 
 // run works until the queue is empty or the budget ends.
 func (e *executor) run() {
-	e.confirmer.advance(e.wakeRequest)
+	e.wakeInArrivalOrder(e.confirmer.advance())
 	for e.wakeDeferred(); !e.queue.IsEmpty() && e.env.hasBudget(); e.wakeDeferred() {
 		if next, _ := e.queue.Pop(nil); next.request != nil {
 			e.runRequests(next.request)
@@ -352,6 +352,9 @@ func (e *executor) flushRead() {
 func (e *executor) completeRead(read *Read) {
 	for index, waiting := range read.requests {
 		waiting.isReading, waiting.input = false, &read.Inputs[index]
+		if e.confirmer.isConfirmed(waiting.call) {
+			e.queueRequest(waiting) // As in wakeInArrivalOrder. An unconfirmed one would wait again before it fails.
+		}
 		e.wakeRequest(waiting)
 	}
 }
