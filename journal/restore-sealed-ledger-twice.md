@@ -14,7 +14,8 @@
 | Require `--replaces-generation` after a seal too | Rejected. It breaks the documented command, and the refusal would suggest the old generation |
 | A random identity for each location | Rejected. A copy has it too |
 
-**What remains.** Two clusters can pay after a false waiver, after a restore with `--generation` from a write-protected location that is later used again, if a location loses its successor object, or from two copies under one name.
+**What remains.** Two clusters can pay after a false waiver, after a restore with `--generation` from a write-protected location that is later used again, if a location loses its successor object, from two copies under one name,
+or from a backup that [predates the location](restore-misses-unnamed-location.md).
 Such a restore can also draw the other's generation, with a chance of 1 in 2,000 at 64 shards. [No rule for the draw excludes that](separate-locations-issue-one-generation.md), and account IDs below 2^53 leave no room for a wider generation.
 
 **Cost.** A restore from a copy or from disks after the loss of the location needs one more flag.

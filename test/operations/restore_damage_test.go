@@ -158,3 +158,28 @@ func TestRestoredClusterContinuesALocationWithDamagedManifests(t *testing.T) {
 	waitForStatus(t, l.Cluster, isSettled)
 	l.RunCommand(t, "audit").RequireSuccess(t)
 }
+
+func TestRestoreClaimsASealedLocationThatNoBlockNames(t *testing.T) {
+	t.Parallel()
+	for _, isCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCopy=", isCopy), func(t *testing.T) {
+			t.Parallel()
+			location, source := t.TempDir(), t.TempDir()
+			cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 10, InitialBalance: 1000, Provers: 1})
+			harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{ID: client.NewID(), From: 1, To: 2, Amount: 1})
+			cluster.RunCommand(t, "cluster", "set-history", "--location", location).RequireSuccess(t)
+			if isCopy {
+				cluster.RunCommand(t, "backup", "--to", location).RequireSuccess(t)
+				cluster.KillAll(t)
+				harness.RequireNoError(t, os.CopyFS(source, os.DirFS(location)))
+				cluster.Reopen(t)
+			} else {
+				cluster.RunCommand(t, "backup", "--to", source).RequireSuccess(t)
+			}
+			cluster.RunCommand(t, "cluster", "seal").RequireSuccess(t)
+			cluster.KillAll(t)
+			harness.RunCommand(t, "restore", "--from", source, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireSuccess(t)
+			harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "a restore has already replaced generation 0")
+		})
+	}
+}

@@ -94,6 +94,8 @@ type Settings struct {
 	MaxBlocksPerProof uint32
 	LocalRetention    time.Duration   `json:",omitempty"`
 	Assets            []AssetSettings `json:",omitempty"`
+	// HistoryLocation is not continued, but a restore from a copy checks it. No block names a location that was set after the last one.
+	HistoryLocation string `json:",omitempty"`
 }
 
 // NewSettings returns the settings of config.
@@ -102,7 +104,7 @@ func NewSettings(config *wire.Config) Settings {
 		Assets:        ListAssetSettings(config.GetAssets()),
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
 		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),
-		LocalRetention: time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond,
+		LocalRetention: time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond, HistoryLocation: config.GetHistory().GetLocation(),
 	}
 }
 

@@ -119,7 +119,7 @@ func (h *Head) HandOver(ctx context.Context, restored RestoredCluster) (*Head, e
 	first.Restores, first.Endpoints = map[block.Generation]block.Height{restored.Generation: restored.Height}, restored.Endpoints
 	maps.Copy(first.Restores, h.Restores)
 	if first.Owner != nil {
-		first.Uploader, first.UploaderHost = "", ""
+		first.Uploader, first.UploaderHost, first.Settings.HistoryLocation = "", "", h.objects.String()
 		first.Snapshot, first.PendingSnapshot, first.RepairedManifest = restored.Snapshot.GetName(), "", 0
 	}
 	return h.startPrefix(ctx, first, restored.Generation, restored.Predecessors, restored.Attempt)

@@ -165,6 +165,7 @@ func (r *run) getSettings() location.Settings {
 		ConfigVersion: r.settings.GetConfigVersion(), ProofIterations: r.settings.GetProofIterations(),
 		ProofTime: time.Duration(r.settings.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: r.settings.GetMaxBlocksPerProof(),
 		LocalRetention: r.settings.GetHistory().GetLocalRetention().AsDuration(), Assets: location.ListAssetSettings(r.settings.GetAssets()),
+		HistoryLocation: r.settings.GetHistory().GetLocation(),
 	}
 }
 

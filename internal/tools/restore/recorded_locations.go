@@ -36,7 +36,7 @@ func (r *restorer) listRecordedLocations() []string {
 		names = append(names, config.GetHistory().GetLocation(), config.GetSeal().GetLocation())
 	}
 	if r.Head != nil {
-		names = append(names, r.Head.SealLocation)
+		names = append(names, r.Head.SealLocation, r.Head.Settings.HistoryLocation)
 	}
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return name == "" })
 }
@@ -66,7 +66,7 @@ func (r *restorer) readRecordedLocations(ctx context.Context) (locations []witne
 
 // isSuperseded reports whether the cluster has uploaded to Head after every configuration that names the location name.
 func (r *restorer) isSuperseded(name string) bool {
-	if r.Head == nil || r.Head.Owner == nil || r.Head.IsCopy() || r.isNamedBySeal(name) {
+	if r.Head == nil || r.Head.Owner == nil || r.Head.IsCopy() || r.isNamedBySeal(name) || r.Head.Settings.HistoryLocation == name {
 		return false
 	}
 	return !slices.ContainsFunc(append(slices.Clip(r.sourceConfigs), r.state.Config), func(config *wire.Config) bool {
