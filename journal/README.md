@@ -534,6 +534,9 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A lost chunk at the snapshot's height blocked every restore](restore-lost-snapshot-record.md)
 - [After lost history, a restore could not end below the location's height](restore-above-lost-history.md)
 - [A lost chunk and its table of IDs blocked every restore](restore-lost-id-table.md)
+- [After a restore above a lost parent span, a shard refused every new ID](lost-parent-span-refuses-new-ids.md)
+- [A shard without its cold IDs refused every new ID after another loss](second-loss-refuses-new-ids.md)
+- [A restore from a backup missed a location that no block names](restore-misses-unnamed-location.md)
 - [One unreadable file or directory ended a restore](restore-unreadable-source.md)
 - [A read-only copy ordered blocks, and closed periods that it could not know](read-only-copy-diverges.md)
 - [The local restore of a TLS cluster served plain HTTP](restore-drops-tls.md)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -48,6 +49,9 @@ func (s *Store) SetHistory(config *wire.Config) {
 	limit := deletionLimit{coldHeight: block.Height(history.GetColdHeight())}
 	if shards := history.GetSnapshot().GetShards(); int(s.options.Shard) < len(shards) {
 		limit.snapshot = shards[s.options.Shard]
+	}
+	if limit.snapshot.GetIsIncomplete() && s.cold.Load().IDKeyLimit == math.MaxUint64 {
+		return // Only its present spans bound the IDs of its cold blocks, and completeLostSpans needs that bound.
 	}
 	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight {
 		d.limit, d.mayForceSnapshot = limit, true

@@ -123,7 +123,11 @@ func (s *Store) completeLostSpans(next *snapshotDescriptor, pace index.Pace) err
 		next.Spans[tree] = index.TrimLostSpans(spans, uint64(cold.Number), uint64(cold.Height))
 	}
 	if cold.IDKeyLimit == math.MaxUint64 && cold.getMissingNumber() == 0 {
-		return nil // All replicas descend from one result of InstallState, so none has those entries.
+		// All replicas descend from one result of InstallState, so none has those entries. Their ranges keep new IDs usable.
+		for position := range next.Spans[idTree] {
+			next.Spans[idTree][position].NarrowKeyRanges(cold.Spans[idTree])
+		}
+		return nil
 	}
 	return s.trees[idTree].ExportLocalEntries(next.Spans[idTree], func(entry *index.Entry) {
 		entry.Values[1] = max(entry.Values[1], heightFlag) // This removes a checksum, and keeps a height.

@@ -34,6 +34,8 @@ type replacer struct {
 	// leaves has the sources' spans of level 0 by their first block, those of newer sources first.
 	leaves    [treeCount]map[uint64][]index.Span
 	isVisited map[string]bool
+	// idSpanLists has every list of ID spans that was read. An intact reference to a damaged parent still bounds its children's keys.
+	idSpanLists [][]index.Span
 	// sources has the intact descriptors by their block.
 	sources map[block.Number]*snapshotDescriptor
 	// current has the blocks so far, the last of which is at height. Its Entry is set only when it is written.
@@ -117,6 +119,9 @@ func (r *replacer) addSource(snapshot *wire.ShardSnapshot) error {
 
 // addLeaves passes a damaged parent. An earlier source lists most of its children.
 func (r *replacer) addLeaves(tree int, spans []index.Span) error {
+	if tree == idTree {
+		r.idSpanLists = append(r.idSpanLists, spans)
+	}
 	for _, span := range spans {
 		if span.LastNumber <= uint64(r.current.Number) || r.isVisited[span.Name] {
 			continue
@@ -191,6 +196,9 @@ func (r *replacer) addNextRange() error {
 			leaves[tree], isNewlyLost = index.NewLostSpan(first, last, maxHeight, original), true
 		}
 	}
+	for _, spans := range r.idSpanLists {
+		leaves[idTree].NarrowKeyRanges(spans)
+	}
 	isLost := leaves[idTree].IsLost || leaves[historyTree].IsLost
 	if isLost {
 		if isDone, err := r.reexecuteRange(block.Number(last)); isDone || err != nil {
@@ -256,4 +264,19 @@ func (r *replacer) writeCurrent() (_ *wire.ShardSnapshot, isInstallable bool, _ 
 // then looks up all IDs of its cold blocks in the location, for good, and refuses those that such a span may have had.
 func InstallState(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
 	return installWithKeyLimit(ctx, options, snapshot, math.MaxUint64)
+}
+
+// FindLostIDTime returns the time from which on a store of InstallState refuses no UUIDv7, or 0 if it refuses none. It blocks.
+func FindLostIDTime(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) (limit block.Timestamp, _ error) {
+	descriptor, err := readDescriptor(ctx, options.Location, options.ChainID, snapshot)
+	if err != nil {
+		return 0, err
+	}
+	const fingerprintStepMicroseconds = 256_000
+	for _, span := range descriptor.Spans[idTree] {
+		if keys := span.KeyRanges[0]; span.LostKeyLimit > 0 && keys.First <= keys.Last {
+			limit = max(limit, getFingerprintTime(min(keys.Last, span.LostKeyLimit-1))+fingerprintStepMicroseconds)
+		}
+	}
+	return limit, nil
 }

@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -21,7 +22,16 @@ type coldDamage struct {
 }
 
 const lostIndexConsequence = "refuses for good each random ID and unique reference that the lost blocks may have had, which can be all of them, " +
-	"and needs the location to check the others. New UUIDv7s work"
+	"and needs the location to check the others. A UUIDv7 works if it is dated after all of theirs"
+
+// describeLostIDTime continues lostIndexConsequence. limit is a result of store.FindLostIDTime.
+func describeLostIDTime(limit block.Timestamp, now time.Time) string {
+	limitTime := time.UnixMicro(int64(limit)).UTC()
+	if !limitTime.After(now) {
+		return ", as new ones are"
+	}
+	return fmt.Sprintf(". They may be dated up to %s, so it may refuse every new UUIDv7 until then: look for a disk of that shard", limitTime.Format(time.RFC3339))
+}
 
 // checkColdBlocks reports whether the location has the blocks that snapshot covers and that had not expired under config. If not,
 // the restore must start below them, and take them from the data directories. A read-only copy replaces no other copy.

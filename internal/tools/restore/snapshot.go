@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -71,7 +72,11 @@ func (r *restorer) installShard(ctx context.Context, shard block.ShardID, snapsh
 	if err := store.InstallState(ctx, r.newStoreOptions(shard), snapshot); err != nil {
 		return err
 	}
-	r.Warn(fmt.Sprintf("Shard %d %s (%v)", shard, lostIndexConsequence, err))
+	lostIDTime, readErr := store.FindLostIDTime(ctx, r.newStoreOptions(shard), snapshot)
+	if readErr != nil {
+		return readErr
+	}
+	r.Warn(fmt.Sprintf("Shard %d %s%s (%v)", shard, lostIndexConsequence, describeLostIDTime(lostIDTime, time.Now()), err))
 	return nil
 }
 

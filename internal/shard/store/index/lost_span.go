@@ -26,6 +26,27 @@ func NewLostSpan(firstNumber, lastNumber, lastHeight uint64, original *Span) Spa
 	return lost
 }
 
+// NarrowKeyRanges limits the ranges of s, if it has no table, to those that a consecutive list of other spans has for its blocks.
+// It does nothing unless others cover those blocks. No time bounds the keys, since an ID may be dated after its block.
+func (s *Span) NarrowKeyRanges(others []Span) {
+	if s.HasTable() || len(others) == 0 || others[0].FirstNumber > s.FirstNumber || GetLastNumber(others) < s.LastNumber {
+		return
+	}
+	bounds := emptyKeyRanges
+	for _, other := range others {
+		if other.FirstNumber <= s.LastNumber && s.FirstNumber <= other.LastNumber {
+			bounds.addRanges(other.KeyRanges)
+		}
+	}
+	for part, bound := range bounds {
+		narrowed := KeyRange{First: max(s.KeyRanges[part].First, bound.First), Last: min(s.KeyRanges[part].Last, bound.Last)}
+		if narrowed.First > narrowed.Last {
+			narrowed = emptyKeyRanges[part]
+		}
+		s.KeyRanges[part] = narrowed
+	}
+}
+
 // HasTable is false for a span of which every entry is lost.
 func (s *Span) HasTable() bool { return s.LostKeyLimit != math.MaxUint64 }
 
