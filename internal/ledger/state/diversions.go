@@ -162,7 +162,7 @@ func (s *State) resolveDiversion(operation *block.Operation, index uint64, resol
 	s.loadAccount(index, &overflow)
 	overflow.subtractDebit(operation.Amount)
 	s.storeAccount(&overflow)
-	return block.ResultOK, s.payAccount(operation, operation.To, operation.Amount)
+	return block.ResultOK, s.payAccount(operation, resolved, operation.To, operation.Amount)
 }
 
 func (s *State) readIncomingRoom(id block.AccountID) uint64 {

@@ -12,11 +12,13 @@ import (
 var overflowID = block.NewOverflowAccountID(1, block.GenesisAsset, 64)
 
 // openCappedBlock returns a builder whose accounts each have room for 10 more.
-func openCappedBlock(t *testing.T) *state.Builder {
+func openCappedBlock(t *testing.T) *state.Builder { return openCappedBlockIn(t, block.Format5) }
+
+func openCappedBlockIn(t *testing.T, format block.Format) *state.Builder {
 	rules, err := new(block.LimitRules).WithProfile(block.Profile{Limits: block.Limits{block.MaxBalanceLimit: block.NewLimit(richBalance + 10)}})
 	requireNoError(t, err)
 	builder := newRichBuilder(40)
-	builder.Configure(state.Settings{Format: block.Format5, Rules: rules})
+	builder.Configure(state.Settings{Format: format, Rules: rules})
 	builder.OpenBlock(1)
 	return builder
 }

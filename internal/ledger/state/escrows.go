@@ -112,7 +112,7 @@ func (s *State) executePayout(member *block.Operation, resolved *block.Resolved)
 	}
 	s.endEscrow(resolved.HoldSlot, open)
 	resolved.IsForced = member.Details.Force
-	return block.ResultOK, s.payOut(member, member.To, member.Amount)
+	return block.ResultOK, s.payOut(member, resolved, member.To, member.Amount)
 }
 
 // returnEscrow sends the escrow of a rejected member in block.StagePayout back. It does nothing for any other rejected operation.

@@ -60,7 +60,7 @@ func (s *State) changeHold(operation *block.Operation, index uint64, resolved *b
 			return 0, err
 		}
 	}
-	return block.ResultOK, s.payOut(operation, target.to, captured)
+	return block.ResultOK, s.payOut(operation, resolved, target.to, captured)
 }
 
 // computeRemainder returns what a hold of amount reserves once operation, which names it, has succeeded.

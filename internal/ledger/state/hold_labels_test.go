@@ -28,3 +28,16 @@ func TestCaptureMustInheritTheExternalIDOfItsHold(t *testing.T) {
 		}
 	}
 }
+
+func TestDiversionOfALocalCaptureHasTheLabelsOfItsHold(t *testing.T) {
+	builder := openCappedBlockIn(t, block.Format6)
+	labels := block.RequestFields{Code: 9, ExternalID: "order 17"}
+	hold := *builder.Execute(&block.Operation{ID: block.OperationID{1}, Kind: block.KindHold, From: 1, To: 65, Amount: 30, Details: &block.Details{RequestFields: labels}})
+	capture := block.Operation{ID: block.OperationID{2}, Kind: block.KindCapture, From: 1, Details: &block.Details{Target: hold.Key()}}
+	capture.InheritFromHold(&hold)
+	builder.Execute(&capture)
+	sealed, _ := sealAndReload(t, builder)
+	if record := &sealed.Body.Operations[2]; record.Kind != block.KindOverflow || record.GetLabels() != hold.GetLabels() {
+		t.Errorf("the capture is followed by a %s with the labels %+v, expected an overflow with %+v", record.Kind, record.GetLabels(), hold.GetLabels())
+	}
+}

@@ -297,7 +297,7 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	}
 	resolved.SendsTarget = operation.Kind == block.KindRefund && s.settings.Format >= block.Format3
 	resolved.IsForced = isForced && s.settings.Format >= block.Format5
-	return block.ResultOK, s.payOut(operation, operation.To, amount)
+	return block.ResultOK, s.payOut(operation, resolved, operation.To, amount)
 }
 
 // isExcessRepayment reports whether the forced operation, with amount, pays a closed account of this shard more than it owes.
@@ -339,13 +339,13 @@ func (s *State) debitAccount(payer *accountUpdate, amount uint64) bool {
 }
 
 // payOut delivers a debited amount to the operation's legs or, if it has none, to payee.
-func (s *State) payOut(operation *block.Operation, payee block.AccountID, amount uint64) error {
+func (s *State) payOut(operation *block.Operation, resolved *block.Resolved, payee block.AccountID, amount uint64) error {
 	legs := operation.GetDetails().Legs
 	if len(legs) == 0 {
-		return s.payAccount(operation, payee, amount)
+		return s.payAccount(operation, resolved, payee, amount)
 	}
 	for _, leg := range legs {
-		if err := s.payAccount(operation, leg.To, leg.Amount); err != nil {
+		if err := s.payAccount(operation, resolved, leg.To, leg.Amount); err != nil {
 			return err
 		}
 	}
@@ -353,7 +353,7 @@ func (s *State) payOut(operation *block.Operation, payee block.AccountID, amount
 }
 
 // payAccount credits a local account. BuildOutbox sends the payments to other shards.
-func (s *State) payAccount(operation *block.Operation, to block.AccountID, amount uint64) error {
+func (s *State) payAccount(operation *block.Operation, resolved *block.Resolved, to block.AccountID, amount uint64) error {
 	if to.Shard(s.shardCount) != s.shard {
 		return nil
 	}
@@ -361,7 +361,10 @@ func (s *State) payAccount(operation *block.Operation, to block.AccountID, amoun
 	if excess == 0 {
 		return err
 	}
-	credit := operation.NewCredit(to, amount)
+	// A leader's operation does not have resolved yet, and a verifier's does. Both must derive the same credit.
+	executed, details := *operation, *operation.GetDetails()
+	executed.Details, details.Resolved = &details, *resolved
+	credit := executed.NewCredit(to, amount)
 	return s.divertExcess(&credit, excess)
 }
 
