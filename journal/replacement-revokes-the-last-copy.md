@@ -10,6 +10,9 @@ Refusing every running node was rejected, since that works today and is safe wit
 
 **What failed.** The first version read the tip anew for each poll. In the test's model of 24 busy shards, the replicas were never all at the tip in 100 attempts. The polls now share one view.
 
+An independent test then ran three replacements at once, and revoked all three replicas in 4 of 8 clusters. Each call had passed its check, and did not repeat it after it had lost the compare-and-swap.
+The result of a check now holds only for the nodes that it saw, and a report counts only if its replica has seen the current configuration.
+
 **Cost.** One poll of the replicas for each replacement of a node, which takes 0.5 s if a node is silent.
 
-**Test.** `TestRunningNodeIsNotRevokedWhileItHasTheOnlyCopy`. The finder's script now keeps the payment.
+**Tests.** `TestRunningNodeIsNotRevokedWhileItHasTheOnlyCopy` and `TestConcurrentReplacementInvalidatesTheCheckOfARunningNode`. The finder's script now keeps the payment.

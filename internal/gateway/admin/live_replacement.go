@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 
@@ -15,11 +16,12 @@ import (
 const maxReplacementPolls = 20
 
 // checkOldNodeIsDispensable delays the replacement of a running node under its own name, which revokes it at once, until the other
-// replicas have its blocks. It sets checkedAddress, so that a later attempt does not wait for silent nodes again: see cachedSurvey.
-func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Config, request *pollardv1.RegisterProcessRequest, checkedAddress *string) error {
-	name := request.GetName()
+// replicas have its blocks. It sets checkedNodes, so that a later attempt does not wait for silent nodes again, unless a concurrent
+// call has changed the nodes: see cachedSurvey.
+func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Config, request *pollardv1.RegisterProcessRequest, checkedNodes *string) error {
+	name, nodes := request.GetName(), describeNodeProcesses(config)
 	old := chain.FindNode(config, name)
-	if !request.GetReplace() || old == nil || chain.IsLost(config, name) || old.GetAddress() == request.GetAddress() || old.GetAddress() == *checkedAddress {
+	if !request.GetReplace() || old == nil || chain.IsLost(config, name) || old.GetAddress() == request.GetAddress() || nodes == *checkedNodes {
 		return nil
 	}
 	// The view stays the same, so the replicas reach it under load too.
@@ -38,8 +40,16 @@ func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Co
 		}
 		s.Sleep(placement.PollInterval)
 	}
-	*checkedAddress = old.GetAddress()
+	*checkedNodes = nodes
 	return ctx.Err()
+}
+
+// describeNodeProcesses returns a text that changes if a node is added, removed or replaced.
+func describeNodeProcesses(config *wire.Config) (description string) {
+	for _, node := range config.GetNodes() {
+		description += fmt.Sprintln(node.GetName(), node.GetAddress(), node.GetEnrollmentId())
+	}
+	return description
 }
 
 // isOldNodeRunning allows for the replacement, which may already answer under that name.

@@ -9,6 +9,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -34,5 +35,22 @@ func TestRunningNodeIsNotRevokedWhileItHasTheOnlyCopy(t *testing.T) {
 		if test.expectsWait && connect.CodeOf(err) != connect.CodeUnavailable || !test.expectsWait && err != nil {
 			t.Errorf("%+v: the replacement returns %v", test, err)
 		}
+	}
+}
+
+func TestConcurrentReplacementInvalidatesTheCheckOfARunningNode(t *testing.T) {
+	m, service := newModel(t, 1, 3, 0, 3)
+	service.Sleep = func(time.Duration) {}
+	for range 100 {
+		m.advanceTime()
+	}
+	m.processes = map[string]discovery.Process{"node-1": {Hello: &wire.Hello{AdvertiseAddress: "host:1"}}}
+	request, checkedNodes := &pollardv1.RegisterProcessRequest{Name: "node-1", Address: "new:1", Replace: true}, ""
+	requireNoError(t, service.checkOldNodeIsDispensable(t.Context(), m.view.Config, request, &checkedNodes))
+	for _, name := range []string{"node-2", "node-3"} {
+		chain.FindNode(m.view.Config, name).Address, m.isDead[name] = name+":2", true
+	}
+	if err := service.checkOldNodeIsDispensable(t.Context(), m.view.Config, request, &checkedNodes); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("the attempt after the other replicas' replacement returns %v, expected unavailable", err)
 	}
 }

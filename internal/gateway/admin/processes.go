@@ -23,7 +23,7 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 	if !syntax.IsDialableAddress(address) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
 	}
-	var stoppedAddress string
+	var stoppedAddress, checkedNodes string
 	return s.changeTarget(ctx, newProcessTarget(name), "register "+name, func(config *wire.Config) error {
 		if err := checkSpellings(config, request); err != nil {
 			return connect.Errorf(connect.CodeInvalidArgument, "%v", err)
@@ -42,7 +42,7 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 			if _, ok := syntax.ParseURL(request.GetEndpoint()); !ok {
 				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
 			}
-			if err := s.checkOldNodeIsDispensable(ctx, config, request, &stoppedAddress); err != nil {
+			if err := s.checkOldNodeIsDispensable(ctx, config, request, &checkedNodes); err != nil {
 				return err
 			}
 			node := &wire.NodeConfig{Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name), EnrollmentId: id}
