@@ -56,10 +56,14 @@ export class Budget {
     this.#abortHandlers?.delete(this.#handleAbort);
   }
 
+  getRemainingMs(): number {
+    return Math.max(1, Math.ceil(this.#timeoutMs - (performance.now() - this.#startedAt)));
+  }
+
   /** It grows with the call's age, so that an attempt on a slow link gets enough time in the end. */
   computeAttemptTimeout(): number {
     const ageMs = performance.now() - this.#startedAt;
-    return Math.max(1, Math.ceil(Math.min(Math.max(minAttemptTimeoutMs, 2 * ageMs), this.#timeoutMs - ageMs)));
+    return Math.min(Math.ceil(Math.max(minAttemptTimeoutMs, 2 * ageMs)), this.getRemainingMs());
   }
 
   /** Returns the result of `start`, or throws `error` as soon as that is set. Only one wait may be open. */

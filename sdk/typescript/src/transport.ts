@@ -37,14 +37,17 @@ const maxConfigVersionAttempts = 16;
 
 /** Repeats a change of the configuration, which has had no effect if it is refused, with the version that the node reports. */
 async function sendAtConfigVersion<Result>(
+  budget: Budget,
   header: ConstructorParameters<typeof Headers>[0],
   send: (header: Headers) => Promise<Result>,
 ): Promise<Result> {
   const headers = new Headers(header);
-  if (headers.has(configVersionHeader)) return send(headers);
+  if (headers.has(configVersionHeader)) return budget.waitFor(() => send(headers));
+  headers.set(configVersionHeader, "unknown");
   for (let attempt = 1; ; attempt++) {
     try {
-      return await send(headers);
+      // An attempt after the end of the budget would have a newer version, and could undo a later change.
+      return await budget.waitFor(() => send(headers));
     } catch (thrown) {
       const { code, metadata } = ConnectError.from(thrown);
       const version = metadata.get(configVersionHeader);
@@ -66,9 +69,7 @@ export function createPoolTransport(pool: Pool, defaultTimeoutMs: number): Trans
         );
       if (retryableMethods.test(method.name)) return runWithRetries(pool, budget, (node) => send(node, budget.computeAttemptTimeout()));
       const node = pool.selectNode();
-      return budget
-        .waitFor(() => sendAtConfigVersion(header, (headers) => send(node, timeoutMs ?? defaultTimeoutMs, headers)))
-        .finally(() => budget.release());
+      return sendAtConfigVersion(budget, header, (headers) => send(node, budget.getRemainingMs(), headers)).finally(() => budget.release());
     },
     async stream(...parameters) {
       if (pool.isClosed) throw new ConnectError("the client is closed", Code.Canceled);

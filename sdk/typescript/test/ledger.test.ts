@@ -258,3 +258,22 @@ test("an unanswered creation by reference advises no ID", async (context) => {
     /the operation is \w+.*repeat it unchanged, without an id/,
   );
 });
+
+test("an aborted call is not sent again with a newer configuration version", async (context) => {
+  const controller = new AbortController();
+  const versions: (string | null)[] = [];
+  const endpoint = await startNode(context, {
+    createAccounts: (_, { requestHeader }) => {
+      const version = requestHeader.get("Pollard-Config-Version");
+      versions.push(version);
+      controller.abort();
+      if (version === "8") return {};
+      throw new ConnectError("the target has changed", Code.Aborted, { "Pollard-Config-Version": versions.length === 1 ? "7" : "8" });
+    },
+  });
+  const { rpc } = openLedger(context, endpoint);
+  await assert.rejects(rpc.createAccounts({}, { signal: controller.signal }), { code: Code.Canceled });
+  // This call takes two round trips, so a repetition of the first would arrive before its end.
+  await rpc.createAccounts({});
+  assert.deepEqual(versions, ["unknown", "unknown", "8"]);
+});
