@@ -16,6 +16,9 @@
 
 A role that does not own the function of release 5 leaves it alone while it still reads the right table, so that such a deployment keeps starting.
 
-**Cost.** Three catalog queries at each start, and one small transaction every 5 s on an idle ledger. In Kafka that is 17,000 more commit markers a day.
+**The qualified name caused a bug,** which an independent test found: after a schema was renamed and a new sink took its old name, the retired function summed the new table, 7 instead of 100.
+The start of that new sink is what makes the answer wrong instead of an error, so `Open` now rewrites such functions, or refuses (`TestEntriesOfARenamedSchemaReadItsOwnTable`). A function cannot learn its own schema in SQL.
+
+**Cost.** Four catalog queries at each start, and one small transaction every 5 s on an idle ledger. In Kafka that is 17,000 more commit markers a day.
 
 **Not fixed.** The Kafka sink has no compare-and-swap, so it does not notice records that its brokers lose after a commit.

@@ -1,6 +1,6 @@
 -- The changes of one account's balance. Unlike a condition on a view, the argument reaches the index of credit_accounts.
 -- The body is quoted, since BEGIN ATOMIC would follow a renamed table, and keep pg_restore from dropping it. The sink inserts the schema.
-CREATE OR REPLACE FUNCTION pollard_entries(account bigint)
+CREATE OR REPLACE FUNCTION %[1]s.pollard_entries(account bigint)
 RETURNS TABLE (height bigint, "position" integer, "time" timestamptz, kind text, id uuid, counterparty bigint, amount numeric, reference text, external_id text)
 LANGUAGE sql STABLE AS $pollard$
     SELECT e.height, e.position, e.time, e.kind, e.id, entry.counterparty, entry.amount, e.reference, e.external_id

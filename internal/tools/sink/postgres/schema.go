@@ -36,6 +36,11 @@ const needsEntriesFunction = `SELECT CASE
 	END, quote_ident(current_schema())
 	FROM to_regprocedure(quote_ident(current_schema()) || '.pollard_entries(bigint)') AS id LEFT JOIN pg_proc p ON p.oid = id`
 
+// selectRenamedSchemas lists those whose pollard_entries would read this sink's table instead of their own, because they have had its schema's name.
+const selectRenamedSchemas = `SELECT pronamespace::regnamespace::text FROM pg_proc JOIN pg_class ON relnamespace = pronamespace
+	WHERE proname = 'pollard_entries' AND relname = 'pollard_events' AND pronamespace <> quote_ident(current_schema())::regnamespace
+		AND strpos(prosrc, ' ' || quote_ident(current_schema()) || '.pollard_events ') > 0`
+
 // createSchema also ends the open transactions of earlier sessions.
 func createSchema(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('pollard_checkpoint'))`); err != nil {
@@ -71,11 +76,21 @@ func checkEvents(ctx context.Context, tx pgx.Tx, checkpoint sink.Checkpoint) err
 }
 
 func updateEntriesFunction(ctx context.Context, tx pgx.Tx) error {
+	rows, _ := tx.Query(ctx, selectRenamedSchemas) // CollectRows returns the error.
+	renamedSchemas, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	for _, renamed := range renamedSchemas {
+		if _, err := tx.Exec(ctx, fmt.Sprintf(entriesFunction, renamed)); err != nil {
+			return fmt.Errorf("%s.pollard_entries would read this sink's table, so drop it or let this role replace it: %w", renamed, err)
+		}
+	}
 	var isNeeded bool
 	var schemaName string
 	if err := tx.QueryRow(ctx, needsEntriesFunction).Scan(&isNeeded, &schemaName); err != nil || !isNeeded {
 		return err
 	}
-	_, err := tx.Exec(ctx, fmt.Sprintf(entriesFunction, schemaName))
+	_, err = tx.Exec(ctx, fmt.Sprintf(entriesFunction, schemaName))
 	return err
 }

@@ -56,6 +56,17 @@ func TestEntriesReadTheTableThatTheSinkWrites(t *testing.T) {
 	}
 }
 
+func TestEntriesOfARenamedSchemaReadItsOwnTable(t *testing.T) {
+	t.Parallel()
+	server := sinktest.StartPostgres(t)
+	commitPayment(t, server.NewDestination(t), 1)
+	executeSQL(t, server, `ALTER SCHEMA public RENAME TO "Retired"; CREATE SCHEMA public`)
+	commitPayment(t, server.NewDestination(t), 1)
+	commitPayment(t, server.NewDestination(t), 2)
+	requireText(t, server, `SELECT sum(amount)::text FROM "Retired".pollard_entries(2)`, "5")
+	requireText(t, server, `SELECT sum(amount)::text FROM pollard_entries(2)`, "10")
+}
+
 func TestOpenEndsTheTransactionOfAnotherRole(t *testing.T) {
 	t.Parallel()
 	server := sinktest.StartPostgres(t)
