@@ -17,6 +17,7 @@
 when there is none. If the list has never been read, amounts say "minor units".
 
 **A diversion is read from statements,** by the payment's ID: the payee's, between the payment's height and that of its consumption, and then the overflow account's. A field in the trace would be a new interface.
+An independent test then showed 700 of another payer's payment with the same ID as this one's diversion. A statement's diversion does not name the payer, so the page now says that it cannot tell.
 For up to one round trip after the consumption the page says "Paid" before it says "Diverted".
 
 **Tests.** `TestDashboardShowsEachAmountInItsAsset` and `TestDashboardShowsADiversionInASecondAsset` on real clusters. `TestDashboardNamesTheCauseOfAPartitionAndOfAHungDisk` serves the status from a proxy, so it tests the page and not the detection.

@@ -64,4 +64,10 @@ func TestDashboardShowsADiversionInASecondAsset(t *testing.T) {
 	if links := page.GetText("#result a[href^='#payment']"); links != "" {
 		t.Errorf("the release links to the payments %q, expected none", links)
 	}
+
+	otherIssuer := createAccount(client.NewAccount{Asset: "PTS", Neighbor: 1})
+	runCommand("account", "set-limits", fmt.Sprint(otherIssuer), "--overdraft-limit=1000")
+	runCommand("account", "set-limits", fmt.Sprint(wallet), "--max-balance=100")
+	findPayment(page, harness.RequireFinal(t, ledger, client.Transfer{ID: payment.ID, From: otherIssuer, To: wallet, Amount: 700}))
+	page.WaitForText("#result .banner", `^This transfer is final\. Another payer has used the same ID`)
 }

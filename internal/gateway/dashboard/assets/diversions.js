@@ -9,6 +9,7 @@ import { formatAmount } from "./assets.js";
  * @property {bigint} amount
  * @property {bigint} released What the payees have got since.
  * @property {bigint} returned What the payer has got back.
+ * @property {boolean} isShared Another payer has used the same ID for a payee, whose statement does not say whose payment was diverted.
  */
 
 /**
@@ -17,7 +18,7 @@ import { formatAmount } from "./assets.js";
  * @returns {Promise<Diversion>}
  */
 export async function readDiversion({ id, from, height: fromHeight }, { payments }) {
-  const diversion = { amount: 0n, released: 0n, returned: 0n };
+  const diversion = { amount: 0n, released: 0n, returned: 0n, isShared: false };
   const heights = new Map(payments.map(({ to, consumedIn }) => [to, consumedIn?.height]));
   const overflowAccounts = new Set();
   for (const [account, height] of heights) {
@@ -25,6 +26,7 @@ export async function readDiversion({ id, from, height: fromHeight }, { payments
       if (entry.kind === "KIND_OVERFLOW" && entry.amount.startsWith("-")) {
         diversion.amount -= BigInt(entry.amount);
         overflowAccounts.add(entry.counterparty);
+        diversion.isShared ||= (await listEntries({ account, id })).some((other) => other.id === id && ![from, account].includes(other.from));
       }
     }
   }

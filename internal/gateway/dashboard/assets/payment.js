@@ -138,7 +138,7 @@ function isComplete(findings) {
 
 /** @param {Findings} findings */
 function isDiversionSettled({ diversion }) {
-  return diversion !== undefined && getWaitingAmount(diversion) <= 0n;
+  return diversion !== undefined && (diversion.isShared || getWaitingAmount(diversion) <= 0n);
 }
 
 /** @param {Receipt} receipt */
@@ -210,6 +210,9 @@ function describeFinalOperation({ kind, amount, to }, { receipt, captured, reser
   }
   if (receipt.amount === "0") {
     return ["idle", "This transfer of what is available is final. Nothing was available, so no money moved."];
+  }
+  if (diversion?.isShared) {
+    return ["warning", `This ${formatKind(kind)} is final. Another payer has used the same ID, and part of one of these payments exceeded a limit of the payee.`];
   }
   if (diversion?.amount) {
     return [diversion.released === diversion.amount ? "ok" : "warning", `Diverted: this ${formatKind(kind)} is final, but ${describeDiversion(diversion, receipt.from)}`];
