@@ -17,6 +17,7 @@ any text without a restricting word, as it may be part of an address. It now nee
 **Decimal places.** Refusing only a fraction of exactly `scale` digits was considered. `2500.0`, as a data frame writes it, is just as ambiguous. Without `--scale` the import cannot know, and accepts a fraction of zeros as before.
 
 **The code.** Comparing only the present code would turn an onboarding's repetition into a conflict once the customer's tier has changed. So a mismatch on an imported account reads height 0, which the common case never does.
+After lost history that read fails for good, as an independent test found, so such a repetition stays `unavailable`. That is open: the imported code would have to come from the opening balances.
 The code with which a loaded account was created is not indexed, so only its present code counts.
 
 **Tests.** `TestInvalidFileNamesItsLineAndCreatesNothing`, `TestNamedColumnsAreIgnored` and `TestImportedReferenceIsComparedByCodeAndNoLoadHasANUL`.
