@@ -177,6 +177,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Where the time goes at 60,000 transfers a second](where-the-time-goes.md)
 - [The national peak on separate machines](national-peak.md)
 - [Losses and the seal among the random faults](random-losses.md)
+- [What the fixes of cluster version 6 cost at the peak](cost-of-the-correctness-fixes.md)
 
 ## Bugs
 
@@ -230,6 +231,8 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [The ledger's own records lacked their payment's labels](own-records-lack-labels.md) **(open)**
 - [A read hid the pending diversion of an account in debt](read-hides-a-pending-diversion.md)
 - [On one stream, a later batch overtook its payer's group across shards](stream-batch-overtakes-group.md)
+- [A diverted capture made its shard drop blocks](diverted-capture-halts-its-shard.md)
+- [A capped wallet's payment overtook the top-up before it in its batch](payment-overtakes-its-top-up.md)
 
 ### Imports and unique references
 
@@ -281,6 +284,11 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [The PostgreSQL sink trusted its destination](sink-trusts-its-destination.md)
 - [The TypeScript SDK dropped getters, and read a foreign Date as 1970](typescript-drops-getters.md)
 - [A node's planned restart ended the caller's Node.js process](typescript-goaway-ends-the-process.md)
+- [One stale metadata response ended the Kafka sink](kafka-stale-metadata.md)
+- [An unanswered creation advised a resend with the nil ID](nil-id-of-a-creation.md)
+- [A statement filter that is not UTF-8 looked like an outage](statement-filter-not-utf8.md)
+- [`GetTotals` reported a permanent refusal as a temporary one](too-many-totals.md)
+- [The TypeScript SDK resent an aborted admin call with a newer version](typescript-resends-an-aborted-call.md)
 
 ### Admission and overload
 
@@ -296,6 +304,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A long statement timed out with a rate-limited token](statement-times-out-with-a-rate-limit.md)
 - [A step in load must not be refused](step-in-load-is-refused.md)
 - [Eight tokens could waste all of a node's cores](waste-of-many-tokens.md)
+- [A query string was not charged to its call](query-string-memory.md)
 
 ### Load balancers
 
