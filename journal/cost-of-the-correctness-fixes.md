@@ -24,4 +24,4 @@ No run refused a payment or gave a wrong answer. The runs show no difference, an
 | A pending receipt of a payment to an account with an incoming limit, p50 | 2.2 ms | 4.1 ms |
 | 1,100 transfers that alternate 20 payments and one group of their payer | 1.2 s | [34 s](groups-expire-behind-their-batch.md) |
 
-The first form of the epoch probes cost 36% more CPU time on streams, until they were batched.
+The first form of the epoch probes cost 36% more CPU time on streams, until a busy stream sent only one in each tick.
