@@ -245,6 +245,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [An imported reference that is neither NFC nor NFD got a second account](imported-form-gets-second-account.md)
 - [A reservation of version 3 that was ordered after the upgrade moved a reference](late-reservation-moves-a-reference.md)
 - [A load moved a unique reference to another account](load-moves-a-unique-reference.md)
+- [Without the import's table, any file passed as the account map](load-references-accepts-wrong-map.md)
 - [`load-references` bound rows of a file that was wrong](load-references-checks-first.md)
 - [`load-references` made one reference name two accounts](load-references-with-a-missing-table.md)
 - [`load-references` refused an earlier import with two forms of a reference](load-references-with-two-forms.md)

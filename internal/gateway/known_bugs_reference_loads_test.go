@@ -3,24 +3,15 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/references"
 	"github.com/pollard-pay/pollard/internal/gateway/submission"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/internal/tools/referenceload"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -75,37 +66,6 @@ func TestKnownBugReferenceOfALostAccountCanNameItsReplacement(t *testing.T) {
 	knownbug.ExpectFailure(t, fmt.Sprintf("the reference names account %d,", lostAccount), mismatch)
 }
 
-// interceptedCluster is one connection. It calls afterCall after each attempt, and repeats those that are unavailable.
-type interceptedCluster struct {
-	connection *connect.Client
-	afterCall  func()
-}
-
-func (c interceptedCluster) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
-	for {
-		err := request(ctx, c.connection)
-		c.afterCall()
-		if connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-// newServingNode returns a recordingNode that also has the methods that a server needs.
-func newServingNode() *recordingNode {
-	node := newReservingNode(nil)
-	node.Node = new(fakeNode)
-	return node
-}
-
-func loadReferenceFile(t *testing.T, node backend.Node, content string, afterCall func()) error {
-	f := newFixtureWithoutServer(t, node)
-	f.startServer(t)
-	loader := referenceload.Loader{Cluster: interceptedCluster{f.dialGRPC("admin"), afterCall}, Genesis: node.Genesis(), Progress: io.Discard, Timeout: 10 * time.Second}
-	_, err := loader.Load(t.Context(), strings.NewReader(content))
-	return err
-}
-
 func TestKnownBugFailedLoadBindsNoReference(t *testing.T) {
 	// The first call reads the ledger's state, and the second one checks the rows.
 	loadWithCreation := func(precedingCallCount int) (mismatch error) {
@@ -132,27 +92,13 @@ func TestKnownBugFailedLoadBindsNoReference(t *testing.T) {
 	knownbug.ExpectFailure(t, "the failed load has bound alice", loadWithCreation(2))
 }
 
-// genesisNode lacks the table of imported references.
-type genesisNode struct {
-	*recordingNode
-	genesis *wire.Genesis
-}
-
-func (n genesisNode) Genesis() *wire.Genesis { return n.genesis }
-
-func TestKnownBugWrongAccountMapIsRefusedWithoutTheTable(t *testing.T) {
-	options := genesis.ImportOptions{ShardCount: testShardCount, OutputDirectory: t.TempDir(), Progress: io.Discard}
-	imported, err := genesis.Import(t.Context(), strings.NewReader("reference,shard,balance\nalice,0,5\nbob,1,5\n"), options)
-	requireNoError(t, err)
-	imported.Config = &wire.Config{ActiveVersion: version.Max}
-	accountMap, err := os.ReadFile(filepath.Join(options.OutputDirectory, genesis.AccountMapFile))
-	requireNoError(t, err)
-	loadMap := func(content string) error {
-		return loadReferenceFile(t, genesisNode{newServingNode(), imported}, content, func() {})
-	}
-	requireNoError(t, loadMap(string(accountMap)))
+// The genesis of an import from before cluster version 6 has no ReferencesHash.
+func TestKnownBugWrongAccountMapOfAnEarlierImportIsRefused(t *testing.T) {
+	imported, accountMap := importAccountMap(t)
+	imported.ReferencesHash = nil
+	requireNoError(t, loadAccountMap(t, imported, accountMap))
 	var acceptance error
-	if wrongMap := strings.NewReplacer("alice", "bob", "bob", "alice").Replace(string(accountMap)); loadMap(wrongMap) == nil {
+	if wrongMap := swapAliceAndBob(accountMap); loadAccountMap(t, imported, wrongMap) == nil {
 		acceptance = fmt.Errorf("the load accepts %q, expected only %q", wrongMap, accountMap)
 	}
 	knownbug.ExpectFailure(t, "the load accepts", acceptance)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -49,7 +50,7 @@ func (r *referenceRecord) computeChecksum(genesis *wire.Genesis, position int) u
 	return disk.ComputeChecksum(binary.LittleEndian.Uint64(genesis.GetSaltKey())+uint64(position), r[:referenceRecordBytes-4])
 }
 
-// writeReferences writes the table, with the IDs of writeAccountMap.
+// writeReferences writes the table, with the IDs of writeAccountMap, and sets genesis.ReferencesHash.
 func (m *importer) writeReferences(ctx context.Context, genesis *wire.Genesis, groupShards []block.ShardID) error {
 	records, nextIndexes := make([]referenceRecord, m.rowCount), make([]uint64, m.ShardCount)
 	group, ctx := errgroup.WithContext(ctx)
@@ -73,14 +74,42 @@ func (m *importer) writeReferences(ctx context.Context, genesis *wire.Genesis, g
 	}
 	sortRecords(records)
 	return SaveReferences(m.OutputDirectory, func(writer io.Writer) (err error) {
-		buffered := bufio.NewWriterSize(writer, 1<<20)
-		for position := range records {
-			record := &records[position]
-			binary.LittleEndian.PutUint32(record[referenceRecordBytes-4:], record.computeChecksum(genesis, position))
-			_, _ = buffered.Write(record[:]) // Flush returns the first error.
-		}
-		return buffered.Flush()
+		genesis.ReferencesHash, err = writeRecords(writer, genesis, records)
+		return err
 	})
+}
+
+// writeRecords sets the checksums of the sorted records, writes them, and returns the hash of the table.
+func writeRecords(writer io.Writer, genesis *wire.Genesis, records []referenceRecord) ([]byte, error) {
+	hasher := sha256.New()
+	buffered := bufio.NewWriterSize(io.MultiWriter(writer, hasher), 1<<20)
+	for position := range records {
+		record := &records[position]
+		binary.LittleEndian.PutUint32(record[referenceRecordBytes-4:], record.computeChecksum(genesis, position))
+		_, _ = buffered.Write(record[:]) // Flush returns the first error.
+	}
+	err := buffered.Flush()
+	return hasher.Sum(nil), err
+}
+
+// MayBeAccountMap reports whether rows give the imported accounts exactly their imported references, in any order and Unicode form.
+// It ignores repeated rows and those of later accounts. It is always true if genesis has no ReferencesHash.
+func MayBeAccountMap(genesis *wire.Genesis, rows iter.Seq2[string, block.AccountID]) bool {
+	if len(genesis.GetReferencesHash()) == 0 {
+		return true
+	}
+	shards, records := genesis.GetShards(), make([]referenceRecord, 0, CountAccounts(genesis))
+	for reference, account := range rows {
+		if account.Index(len(shards)) < shards[account.Shard(len(shards))].GetAccountCount() {
+			var record referenceRecord
+			copy(record[:], digestReference(norm.NFC.Bytes([]byte(reference))))
+			binary.LittleEndian.PutUint64(record[referenceDigestBytes:], uint64(account))
+			records = append(records, record)
+		}
+	}
+	sortRecords(records)
+	hash, _ := writeRecords(io.Discard, genesis, slices.Compact(records)) // io.Discard returns no error.
+	return bytes.Equal(hash, genesis.GetReferencesHash())
 }
 
 // sortRecords partitions records by their first byte in place, and sorts the partitions in parallel.

@@ -14,7 +14,7 @@ import (
 const FormatVersion = 1
 
 // ComputeChainID hashes every field of genesis except Config, so a cluster that is restored on other
-// machines keeps its chain ID.
+// machines keeps its chain ID, and except ReferencesHash, so clients of earlier releases compute the same one.
 func ComputeChainID(genesis *wire.Genesis) block.Hash {
 	return HashGenesisCommitment(EncodeGenesisCommitment(genesis))
 }

@@ -16,6 +16,7 @@
 //   - The configuration has the ended UTC offsets, and a token has the rate limits of its creators. A token without
 //     payers needs all_payers.
 //   - A forced recovery records how many heights of the old generation it could not confirm.
+//   - The genesis of a new import has the hash of its table of references.
 //
 // # What cluster version 5 changes
 //

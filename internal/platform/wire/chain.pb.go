@@ -73,7 +73,7 @@ func (Presence) EnumDescriptor() ([]byte, []int) {
 	return file_chain_proto_rawDescGZIP(), []int{0}
 }
 
-// Genesis is the state of a chain at height 0. All fields but config determine the chain ID.
+// Genesis is the state of a chain at height 0. All fields but config and references_hash determine the chain ID.
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -88,10 +88,12 @@ type Genesis struct {
 	// The opening balance of every account, or 0 if the balances come from a file.
 	UniformBalance uint64 `protobuf:"varint,6,opt,name=uniform_balance,json=uniformBalance,proto3" json:"uniform_balance,omitempty"`
 	// One element per shard.
-	Shards        []*GenesisShard `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
-	Config        *Config         `protobuf:"bytes,8,opt,name=config,proto3" json:"config,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []*GenesisShard `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	Config *Config         `protobuf:"bytes,8,opt,name=config,proto3" json:"config,omitempty"`
+	// The SHA-256 hash of the table of imported references. It is empty unless the chain began with an import in cluster version 6 or later.
+	ReferencesHash []byte `protobuf:"bytes,9,opt,name=references_hash,json=referencesHash,proto3" json:"references_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -176,6 +178,13 @@ func (x *Genesis) GetShards() []*GenesisShard {
 func (x *Genesis) GetConfig() *Config {
 	if x != nil {
 		return x.Config
+	}
+	return nil
+}
+
+func (x *Genesis) GetReferencesHash() []byte {
+	if x != nil {
+		return x.ReferencesHash
 	}
 	return nil
 }
@@ -2063,7 +2072,7 @@ var File_chain_proto protoreflect.FileDescriptor
 
 const file_chain_proto_rawDesc = "" +
 	"\n" +
-	"\vchain.proto\x12\fpollard.wire\x1a\rhistory.proto\"\xae\x02\n" +
+	"\vchain.proto\x12\fpollard.wire\x1a\rhistory.proto\"\xd7\x02\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bsalt_key\x18\x02 \x01(\fR\asaltKey\x12\x1d\n" +
@@ -2074,7 +2083,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x06supply\x18\x05 \x01(\x04R\x06supply\x12'\n" +
 	"\x0funiform_balance\x18\x06 \x01(\x04R\x0euniformBalance\x122\n" +
 	"\x06shards\x18\a \x03(\v2\x1a.pollard.wire.GenesisShardR\x06shards\x12,\n" +
-	"\x06config\x18\b \x01(\v2\x14.pollard.wire.ConfigR\x06config\"s\n" +
+	"\x06config\x18\b \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12'\n" +
+	"\x0freferences_hash\x18\t \x01(\fR\x0ereferencesHash\"s\n" +
 	"\fGenesisShard\x12#\n" +
 	"\raccount_count\x18\x01 \x01(\x04R\faccountCount\x12\x1f\n" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +

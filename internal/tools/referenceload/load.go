@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -141,11 +142,14 @@ func (l *Loader) checkFile(ctx context.Context, rows []row) (*pollardv1.CheckRef
 		return nil, fmt.Errorf("the file has references for %d of the %d imported accounts: unique references need the whole account-ids.csv first",
 			coveredCount, importedCount)
 	}
+	if !genesis.MayBeAccountMap(l.Genesis, iterateRows(rows)) {
+		return nil, errors.New("the file gives the imported accounts other references than the import did: unique references need the unchanged account-ids.csv first")
+	}
 	return state, nil
 }
 
 // readState prefers a node that has the imported references, and sets requiresImport. Only if there is none may a file
-// complete the import, since nothing else shows whether its references are the imported ones.
+// complete the import, since a genesis from before cluster version 6 does not show whether its references are the imported ones.
 func (l *Loader) readState(ctx context.Context) (state *pollardv1.CheckReferencesResponse, err error) {
 	hasAnswered, answerCount := make(map[*connect.Client]bool), 0
 	err = l.callCluster(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
@@ -227,6 +231,16 @@ func forEachBatch(parent context.Context, rows []row, visit func(context.Context
 		})
 	}
 	return group.Wait()
+}
+
+func iterateRows(rows []row) iter.Seq2[string, block.AccountID] {
+	return func(yield func(string, block.AccountID) bool) {
+		for _, current := range rows {
+			if !yield(current.reference, block.AccountID(current.account)) {
+				return
+			}
+		}
+	}
 }
 
 func encodeRows(rows []row) []*pollardv1.AccountReference {
