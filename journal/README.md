@@ -556,6 +556,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 ### Lost blocks
 
 - [A lost payout was repaid by its refund and by its escrow](lost-payout-is-refunded-twice.md)
+- [A restore from an earlier backup brought discarded blocks back](restore-brings-discarded-blocks-back.md)
 - [A lost account's kept debit paid again from its new account](lost-accounts-debit-pays-twice.md)
 - [A suspended shard consumed credits before its limits were repeated](suspended-shard-consumes-credits.md)
 - [A hold's second recovered capture counted against the debit limit again](recovered-captures-count-twice.md)

@@ -53,6 +53,9 @@ func decideRestore(found evidence, accepted consent) (loss, error) {
 	for _, recorded := range found.locations {
 		// An earlier generation's manifest may list blocks whose loss the operator has already accepted.
 		if recorded.generation >= found.sourceGeneration {
+			if len(recorded.discarded) > 0 {
+				return loss{}, newDiscardedBlocksError(recorded)
+			}
 			if !isLossAccepted && recorded.finalHeight > found.height {
 				return loss{}, fmt.Errorf("the sources end at height %d, but the old cluster's location %s knows of final blocks up to height %d: pass it with --from. "+
 					"Otherwise --discard-above %[1]d accepts their loss", found.height, recorded.name, recorded.finalHeight)
@@ -108,6 +111,13 @@ func checkSourcesAreDecided(found evidence) error {
 			"Otherwise --discard-above %[1]d accepts their loss, and lists them in %[4]s", found.height, found.undecidedCount, advice, UnrestoredFile)
 	}
 	return nil
+}
+
+func newDiscardedBlocksError(recorded witness) error {
+	first := recorded.discarded[0]
+	return fmt.Errorf("the sources have block %d of shard %d, which a recovery has since discarded according to the old cluster's location %s, "+
+		"so its operations may have been paid again or reported as not paid: pass that location with --from. "+
+		"Otherwise pass --discard-above with a height below the first_height of that recovery's report", first.FirstNumber, first.Shard, recorded.name)
 }
 
 func newUncheckedLocationError(name string, cause error) error {

@@ -36,6 +36,8 @@ type witness struct {
 	isWritable bool
 	// isSuperseded is only for a location, from which the cluster has since moved to the restore's source.
 	isSuperseded bool
+	// discarded is only for a location. It has the blocks that a recovery has discarded, but whose originals the restore has.
+	discarded location.Substitutions
 }
 
 // evidence is all that a writable restore knows before its first irreversible step.

@@ -100,6 +100,7 @@ func (r *restorer) readRecordedLocation(ctx context.Context, found *witness) err
 	if err != nil {
 		return err
 	}
+	found.discarded = r.listRestoredOriginals(head.Substitutions)
 	// Each of the further reads can fail by itself, and what the others have shown still holds.
 	listedHeight, listedErr := findListedFinalHeight(ctx, head)
 	predecessors, successionErr := findPredecessors(ctx, head, &r.claim.replaced)
