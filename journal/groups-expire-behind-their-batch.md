@@ -33,7 +33,7 @@ A window that doubles while nothing is rejected would restore most of that, but 
 **Still open.** Groups that share a first payer are all funded at once. If that payer overspends in every other one, each rejection takes a round on its shard, and over a minute of those still expires the last groups.
 So do the plain payments of an earlier batch of the stream, which the estimate does not count: at 3 s proofs, a group behind 44 of them, every second one overspending, expired.
 Both, and the cost above, come from estimating at the node. The next thing to try is a coordinator that expires no escrow whose group is in its own queue, which changes execution.
-A resend of a whole batch repeats each finished round in a few milliseconds. With thousands of rounds that could exceed a short timeout, unless the caller leaves out the groups that have ended. That was not run.
+A resend of a whole batch repeats each finished round in a few milliseconds. With a thousand rounds that [exceeds a short timeout](resend-repeats-finished-rounds.md), unless the caller leaves out the groups that have ended.
 
 **A test depended on the bug.** `OpenEscrows` kept escrows open behind 1,000 slow groups. It now pauses the provers until its call has ended.
 

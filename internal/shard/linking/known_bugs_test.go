@@ -8,6 +8,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -49,4 +50,33 @@ func TestKnownBugEscrowWaitsForManyGroupsOfItsFirstPayer(t *testing.T) {
 	const groupCount = 100
 	f := submit(t, receipt.WaitFinal, slices.Repeat([][]block.AccountID{{1, 2}}, groupCount)...)
 	knownbug.ExpectFailure(t, "is funded before", f.checkNoEscrowIsRouted(2*groupCount-1))
+}
+
+// Every group has run in an earlier call, so the shards answer each step and each lookup after one round trip.
+func TestKnownBugResendOfFinalGroupsEndsWithinItsTimeout(t *testing.T) {
+	const roundTripTime, timeout = 40 * time.Millisecond, 2 * time.Second
+	f := newFixture(t)
+	f.routes.Route = func(operations []block.Operation, _ receipt.Options, deliver func([]receipt.Update)) {
+		updates := make([]receipt.Update, len(operations))
+		for index := range operations {
+			updates[index] = receipt.Update{Index: index, Last: true, Receipt: final}
+			if operations[index].GetStage() == block.StageEscrow {
+				updates[index].Receipt = escrowed
+			}
+		}
+		f.routes.AfterFunc(roundTripTime, func() { deliver(updates) })
+	}
+	f.routes.LookUpIn = func(_ block.ShardID, lookups []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
+		f.routes.AfterFunc(roundTripTime, func() { done(slices.Repeat([]receipt.Receipt{final}, len(lookups))) })
+	}
+	f.submitGroups(receipt.Options{Timeout: timeout}, slices.Repeat([][]block.AccountID{{1, 2}, {2, 1}}, 60)...)
+	for position := 0; position < len(f.timers); position++ {
+		f.now = f.timers[position].dueTime
+		f.timers[position].task()
+	}
+	var err error
+	if index := slices.IndexFunc(f.answers, func(answer string) bool { return answer != "final" }); index >= 0 {
+		err = fmt.Errorf("operation %d of %d has the answer %q, expected final", index, len(f.answers), f.answers[index])
+	}
+	knownbug.ExpectFailure(t, `has the answer "refused:unavailable"`, err)
 }
