@@ -18,4 +18,6 @@ The same mistake had three more effects:
 
 **Limits.** Only each payer's order is promised. A request that waits for something else, such as a slower read or the ordering of its payer's debits, can still be overtaken by another payer's.
 
+**Cost.** `BenchmarkAcceptedTransfers/WithMaxBalance` took 1,599, 1,636 and 1,725 ns for a transfer before, and 1,768, 1,967 and 1,707 ns after, on a busy machine. An operation that does not wait is not affected.
+
 **Tests.** `TestConfirmedRequestsRunInArrivalOrder`, `TestConfirmedRequestsPrecedeTheLaterSlicesOfTheirCall`, `TestRequestsOfAReadAfterTheirConfirmationRunInArrivalOrder`.
