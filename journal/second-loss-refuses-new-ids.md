@@ -13,7 +13,7 @@
 | Bound the span by the time of its last block | Rejected. The resend of an ID that is dated ahead would pay again |
 | Keep the IDs that are dated ahead on such a shard's disks | Not done. A store has one key limit, and the random IDs lie above those |
 
-**What remains.** If one of that shard's cold IDs is dated in the future, the second loss makes it refuse new UUIDv7s until that date. It also refuses nearly all random IDs.
+**What remains.** If one of that shard's cold IDs is dated in the future, the second loss makes it refuse new UUIDv7s until that date (`TestKnownBugFutureIDBlocksNoNewIDAfterASecondLoss`). It also refuses nearly all random IDs.
 
 **Cost.** None for payments.
 

@@ -183,3 +183,19 @@ func TestRestoreClaimsASealedLocationThatNoBlockNames(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreFollowsAMoveOfTheLocation(t *testing.T) {
+	t.Parallel()
+	former, present, backup := t.TempDir(), t.TempDir(), t.TempDir()
+	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 10, InitialBalance: 1000, Provers: 1, Arguments: []string{"--history-location", former}})
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{ID: client.NewID(), From: 1, To: 2, Amount: 1})
+	for _, target := range []string{former, backup} {
+		cluster.RunCommand(t, "backup", "--to", target).RequireSuccess(t)
+	}
+	cluster.RunCommand(t, "cluster", "set-history", "--location", present).RequireSuccess(t)
+	cluster.RunCommand(t, "cluster", "seal").RequireSuccess(t)
+	cluster.KillAll(t)
+	harness.RunCommand(t, "restore", "--from", backup, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireSuccess(t)
+	harness.RunCommand(t, "restore", "--from", present, "--data-dir", t.TempDir()).RequireFailure(t, "a restore has already replaced generation 0")
+	harness.RunCommand(t, "restore", "--from", former, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireFailure(t, "a restore has since created")
+}

@@ -25,6 +25,9 @@ import (
 // DefaultLocalRetention is how long history stays on the local disks, unless the operator sets another time.
 const DefaultLocalRetention = 7 * 24 * time.Hour
 
+// moveRecordTimeout limits the wait for a former location, whose outage may be the reason for the move.
+const moveRecordTimeout = 3 * time.Second
+
 var errExpiredHistoryMissing = errors.New("the location lacks expired history")
 
 // SetHistory implements pollard.v1.BackupService.
@@ -56,7 +59,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	response := new(pollardv1.SetHistoryResponse)
-	_, err = s.Admin.changeTarget(ctx, historyTarget, "set history", func(config *wire.Config) error {
+	changed, err := s.Admin.changeTarget(ctx, historyTarget, "set history", func(config *wire.Config) error {
 		if request.GetSettings().GetLocation() == "" && config.GetHistory().GetLocation() != currentLocation {
 			return connect.NewError(connect.CodeUnavailable, "the history location has changed meanwhile: repeat the call")
 		}
@@ -80,7 +83,31 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		response.LostRanges = convert.BuildLostRanges(history)
 		return nil
 	})
+	if err == nil && currentLocation != "" && currentLocation != target {
+		recorded := location.Move{Generation: view.Generation(), ConfigVersion: changed.GetConfigVersion(), Target: target}
+		if err := s.recordMove(ctx, currentLocation, view.ChainID, recorded); err != nil {
+			s.Admin.logger.Warn("the former history location has no record of the move", "location", currentLocation, "error", err)
+		}
+	}
 	return response, err
+}
+
+// recordMove lets a restore from an earlier backup, which names only formerLocation, find the present one.
+func (s *BackupService) recordMove(ctx context.Context, formerLocation string, chainID block.Hash, move location.Move) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveRecordTimeout)
+	defer cancel()
+	objects, err := s.OpenLocation(formerLocation)
+	if err != nil {
+		return err
+	}
+	head, err := location.OpenForRestore(ctx, objects)
+	if err != nil {
+		return err
+	}
+	if head.ChainID != chainID.String() {
+		return fmt.Errorf("it has chain %s, expected %s", head.ChainID, chainID)
+	}
+	return head.RecordMove(ctx, move)
 }
 
 func parseHistoryLocation(text string) (string, error) {

@@ -14,6 +14,7 @@
 //	chain/...                      the orderers' state at one height, with the credits in flight
 //	snapshots/..., shards/...      a snapshot, and each shard's state and index tables, which package store describes
 //	backlog/G/HEIGHT               says that the chain reached HEIGHT while the upload lagged by 5 s or more
+//	moves/G-VERSION-...            JSON: the location to which the cluster has moved from this one
 //	genesis/...                    the genesis, and any imported balances and references
 //	seeds/CLUSTER_ID/...           what a new cluster's processes need for their first data: see Seed
 //	manifests/numbered/...         the manifests before cluster version 5, whose last one makes earlier releases refuse the location

@@ -29,29 +29,55 @@ type recordedLocation struct {
 	predecessors []block.Generation
 }
 
+// locationQueue has the locations to read. It grows, since each may name others.
+type locationQueue struct {
+	names []string
+	// isLater marks those that a location names, and that the cluster has therefore used at least as late as that one.
+	isLater map[string]bool
+}
+
+// addLaterLocations adds the cluster's location at the time of head, that of its seal, and the one to which it has moved since.
+func (q *locationQueue) addLaterLocations(ctx context.Context, head *location.Head) error {
+	target, err := head.FindMoveTarget(ctx)
+	for _, name := range []string{head.Settings.HistoryLocation, head.SealLocation, target} {
+		if name == "" {
+			continue
+		}
+		q.isLater[name] = true
+		if !slices.Contains(q.names, name) {
+			q.names = append(q.names, name)
+		}
+	}
+	return err
+}
+
 // listRecordedLocations follows the replay.
 func (r *restorer) listRecordedLocations() []string {
 	names := []string{r.state.Config.GetHistory().GetLocation()}
 	for _, config := range r.sourceConfigs {
 		names = append(names, config.GetHistory().GetLocation(), config.GetSeal().GetLocation())
 	}
-	if r.Head != nil {
-		names = append(names, r.Head.SealLocation, r.Head.Settings.HistoryLocation)
-	}
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return name == "" })
 }
 
 // readRecordedLocations returns those that are not the source, and sets claim.sealedLocations.
 func (r *restorer) readRecordedLocations(ctx context.Context) (locations []witness) {
-	for _, name := range r.listRecordedLocations() {
+	queue := locationQueue{names: r.listRecordedLocations(), isLater: map[string]bool{}}
+	if r.Head != nil {
+		if err := queue.addLaterLocations(ctx, r.Head); err != nil {
+			locations = append(locations, witness{name: r.Head.Objects().String(), cause: err})
+		}
+	}
+	for position := 0; position < len(queue.names); position++ {
+		name := queue.names[position]
 		if r.Head != nil && name == r.Head.Objects().String() {
 			if r.claim.state == successionUnrecorded {
 				r.claim.addUninformedLocation(name, errors.New("it is write-protected"))
 			}
 			continue
 		}
-		found := witness{name: name, isSuperseded: r.isSuperseded(name)}
-		found.cause = r.readRecordedLocation(ctx, &found)
+		found := witness{name: name, isSuperseded: !queue.isLater[name] && r.isSuperseded(name)}
+		found.cause = r.readRecordedLocation(ctx, &found, &queue)
 		if found.cause == nil {
 			found.reading = readingKnown
 		}
@@ -66,7 +92,7 @@ func (r *restorer) readRecordedLocations(ctx context.Context) (locations []witne
 
 // isSuperseded reports whether the cluster has uploaded to Head after every configuration that names the location name.
 func (r *restorer) isSuperseded(name string) bool {
-	if r.Head == nil || r.Head.Owner == nil || r.Head.IsCopy() || r.isNamedBySeal(name) || r.Head.Settings.HistoryLocation == name {
+	if r.Head == nil || r.Head.Owner == nil || r.Head.IsCopy() || r.isNamedBySeal(name) {
 		return false
 	}
 	return !slices.ContainsFunc(append(slices.Clip(r.sourceConfigs), r.state.Config), func(config *wire.Config) bool {
@@ -80,7 +106,7 @@ func (r *restorer) isNamedBySeal(name string) bool {
 }
 
 // readRecordedLocation fills found with what it can read, also if it returns an error.
-func (r *restorer) readRecordedLocation(ctx context.Context, found *witness) error {
+func (r *restorer) readRecordedLocation(ctx context.Context, found *witness, queue *locationQueue) error {
 	if r.OpenLocation == nil {
 		return errors.New("the restore accesses only its sources")
 	}
@@ -111,7 +137,11 @@ func (r *restorer) readRecordedLocation(ctx context.Context, found *witness) err
 		found.finalHeight = max(found.finalHeight, tail.FinalHeight)
 	}
 	found.lastGeneration = slices.Max(append(predecessors, found.generation))
-	readErr := cmp.Or(successionErr, listedErr, backlogErr, tailErr)
+	var moveErr error
+	if !found.isSuperseded {
+		moveErr = queue.addLaterLocations(ctx, head)
+	}
+	readErr := cmp.Or(successionErr, listedErr, backlogErr, tailErr, moveErr)
 	// The location may get the manifest with the seal only after this restore.
 	switch isSealed := head.SealLocation != "" || r.isNamedBySeal(found.name); {
 	case !isSealed && head.IsDamaged:
