@@ -13,7 +13,7 @@ It leaves out damaged disks, for which a loss leaves no budget, and the joint lo
 **Real processes.** test/faults has `RecoverLostRegion`, `RecoverLostMajority`, `DiscardUploadedShard`, `KillAllAfterLostBlocks` and `SealAmidFaults`.
 
 - The checker has no model of discarded blocks. So one scenario discards nothing under the workload, and in the other the workload starts after the loss. Only the simulator checks a history that spans one.
-- A sealed chain orders nothing, so a record with a seal may have pending operations, open escrows and refusals that name the seal, and its last height has no successor. The first runs failed on the last three expectations. One then waited for an event in a last
+- A sealed chain orders nothing, so a record with a seal may have open escrows and refusals that name the seal, and its last height has no successor. The first runs failed on these three expectations. One then waited for an event in a last
   block that had none. Another was not linearizable without the closing lookups, which that rule needs for the outcomes that no call has returned. Looking up every operation then timed out in the third run, on a receipt that
-  stayed unknown; its cause was not traced. So only the pairs' ordered transfers are looked up.
+  stayed unknown. That was [an open escrow](sealed-lookup-stays-unknown.md), and the exemptions have since been narrowed.
   Every other rule applies, and the restore must reach the closing height.

@@ -139,6 +139,7 @@ func Check(record *Record) *Verdict {
 	c.checkEscrows()
 	c.checkRequestOrder()
 	c.checkEscrowUse()
+	c.checkSealRefusals()
 	c.checkLookups()
 	c.checkClosures()
 	c.checkCreations()
@@ -166,8 +167,8 @@ func (c *checker) indexCalls() {
 		case "":
 			c.incrementCount("responses", strings.TrimSuffix(string(call.Request.ProtoReflect().Descriptor().Name()), "Request"))
 		case "invalid_argument", "out_of_range", "not_found", "unauthenticated", "permission_denied", "failed_precondition":
-			if c.record.SealTime != 0 && call.End > c.record.SealTime && call.ErrorCode == "failed_precondition" && strings.Contains(call.Error, "sealed") {
-				c.incrementCount("errors", "sealed")
+			if c.isSealRefusal(call) {
+				c.incrementCount("errors", "sealed") // checkSealRefusals requires its cause.
 				continue
 			}
 			// The workload's requests are valid, and name only accounts, heights and cursors that a response has shown.

@@ -52,8 +52,9 @@ func (c *checker) checkFoundHeights() {
 	for call, response := range selectResponses[*api.FindHeightResponse](c.record) {
 		requestedTime := call.Request.Message.(*api.FindHeightRequest).Time.AsTime()
 		found, next := c.blocks[response.Height], c.blocks[response.Height+1]
-		endsChain := c.record.SealTime != 0 && response.Height == c.record.ClosingHeight
-		if found == nil || found.OrderedAt.AsTime().After(requestedTime) || response.Final && !endsChain && !next.GetOrderedAt().AsTime().After(requestedTime) {
+		// A node that has not seen the seal answers as on any idle chain. The reference call follows the seal on its node.
+		mayPrecedeSeal := c.record.SealTime != 0 && response.Height == c.record.ClosingHeight && !call.IsReference
+		if found == nil || found.OrderedAt.AsTime().After(requestedTime) || response.Final && !mayPrecedeSeal && !next.GetOrderedAt().AsTime().After(requestedTime) {
 			c.reportViolation(RuleChain, "%v: time %v has the answer {%v}, but that block is {%v} and the next {%v}", call, requestedTime, response, found, next)
 		}
 	}

@@ -44,8 +44,13 @@ func (s *submission) expectsGroupRefusal(refusal *api.Receipt) bool {
 
 func (c *checker) checkEscrowReceipts(call *Call, receipts []*api.Receipt) {
 	for _, receipt := range receipts {
-		if event := c.outcomes[getKey(receipt)]; receipt.Reason == "in_escrow" && event != nil && event.Height <= c.getKnownHeight(call.Start) {
+		switch event := c.outcomes[getKey(receipt)]; {
+		case !isInEscrow(receipt):
+		case event != nil && event.Height <= c.getKnownHeight(call.Start):
 			c.reportViolation(RuleRealTime, "%v: receipt {%v}, but the escrow had ended with {%v}", call, receipt, event)
+		case c.record.SealTime != 0 && c.model.escrows[getKey(receipt)] == nil:
+			// Finish accepts such a receipt of a sealed chain as the last one.
+			c.reportViolation(RuleCompletion, "%v: receipt {%v}, but the chain has no escrow of that operation", call, receipt)
 		}
 	}
 }

@@ -121,10 +121,10 @@ func (c *checker) returnEscrow(event *api.TransferEvent) error {
 	return nil
 }
 
-// checkEscrows requires that each escrow has been paid or returned. A sealed chain leaves that to the restored cluster.
+// checkEscrows requires that each escrow has been paid or returned.
 func (c *checker) checkEscrows() {
-	for _, funded := range c.model.escrows {
-		if funded.isOpen && c.record.SealTime == 0 {
+	for key, funded := range c.model.escrows {
+		if funded.isOpen && !c.isEscrowLeftToRestore(key) {
 			c.reportViolation(RuleAtomicity, "the escrow of {%v} is still open at the closing height", funded.event)
 		}
 	}

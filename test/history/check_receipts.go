@@ -162,7 +162,7 @@ func (c *checker) checkLookups() {
 	for key, submissions := range c.submissions {
 		for _, s := range submissions {
 			for _, receipt := range s.receipts {
-				if isPending(receipt.Status) && c.outcomes[key] == nil && droppedEpochs[key] < receipt.Epoch && c.record.SealTime == 0 {
+				if isPending(receipt.Status) && c.outcomes[key] == nil && droppedEpochs[key] < receipt.Epoch && !c.isEscrowLeftToRestore(key) {
 					c.reportViolation(RuleAcceptance, "%v: receipt {%v} was neither ordered nor reported dropped", s.call, receipt)
 				}
 			}

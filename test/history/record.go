@@ -61,7 +61,7 @@ type Call struct {
 	PreviousBatchID uint64 `json:",omitzero"`
 	// BalanceSum replaces the accounts of a complete export.
 	BalanceSum uint64 `json:",omitzero"`
-	// IsReference marks the blocks and the feed that were read after the cluster had healed.
+	// IsReference marks the blocks, the feed and the FindHeight that were read after the cluster had healed.
 	IsReference bool `json:",omitzero"`
 }
 

@@ -29,6 +29,8 @@ func isPending(status api.Status) bool {
 	return status == api.Status_STATUS_ACCEPTED || status == api.Status_STATUS_REJECTION_PENDING
 }
 
+func isInEscrow(receipt *api.Receipt) bool { return receipt.Reason == "in_escrow" }
+
 // submission is one attempt to run one operation.
 type submission struct {
 	call     *Call

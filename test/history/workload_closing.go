@@ -31,8 +31,7 @@ func (w *Workload) Finish(ctx context.Context) (*Record, error) {
 		{"read the closing balances", w.readClosingBalances},
 	}
 	if w.record.SealTime != 0 {
-		steps = []closingStep{{"read the sealed height", w.readSealedHeight}}
-		readSteps = append(readSteps, closingStep{"look up the pairs' ordered transfers", w.settlePairTransfers})
+		steps = []closingStep{steps[0], {"read the sealed height", w.readSealedHeight}, {"find the sealed height", w.findSealedHeight}}
 	}
 	for _, step := range append(steps, readSteps...) {
 		if err := step.run(ctx); err != nil {
@@ -64,29 +63,36 @@ func (w *Workload) readSealedHeight(ctx context.Context) error {
 	})
 }
 
+// findSealedHeight asks for the height at the time of the last block, right after its node has confirmed its view.
+func (w *Workload) findSealedHeight(ctx context.Context) error {
+	return w.retryOnAnyNode(ctx, func(node int) error {
+		if _, err := w.getAccounts(ctx, node, &api.GetAccountsRequest{Ids: w.record.Accounts}); err != nil {
+			return err
+		}
+		list, err := callUnary(ctx, w.recorder, node, service.ListBlocks, &api.ListBlocksRequest{FromHeight: w.record.ClosingHeight, Limit: 1})
+		if len(list.GetBlocks()) == 0 {
+			return fmt.Errorf("no block at height %d (error: %v)", w.record.ClosingHeight, err)
+		}
+		request := &api.FindHeightRequest{Time: list.Blocks[0].OrderedAt}
+		call := w.beginCall(node, request)
+		call.IsReference = true
+		response, err := w.nodes[node].FindHeight(ctx, request)
+		w.endCall(call, response, err)
+		return err
+	})
+}
+
+// isSettled reports whether this cluster can say no more than receipt. After a seal, only the restored cluster can end an escrow.
+func (w *Workload) isSettled(receipt *api.Receipt) bool {
+	return isOrdered(receipt.Status) || receipt.Status == api.Status_STATUS_DROPPED || receipt.Status == api.Status_STATUS_NOT_FOUND ||
+		w.record.SealTime != 0 && isInEscrow(receipt)
+}
+
 func (w *Workload) settleOperations(ctx context.Context) error {
 	var unsettled []*api.Transfer
 	for key := range w.epochs {
 		unsettled = append(unsettled, &api.Transfer{Id: key.id, From: key.from})
 	}
-	return w.settleKeys(ctx, unsettled)
-}
-
-// settlePairTransfers gets the receipts that the check of linearizability needs. A sealed chain leaves other operations unsettled for good.
-func (w *Workload) settlePairTransfers(ctx context.Context) error {
-	var keys []*api.Transfer
-	for call, response := range selectResponses[*api.WatchTransfersResponse](w.record) {
-		for _, event := range response.GetEvents() {
-			payer := event.GetTransfer().GetFrom()
-			if call.IsReference && slices.ContainsFunc(w.record.Pairs, func(pair [2]uint64) bool { return slices.Contains(pair[:], payer) }) {
-				keys = append(keys, &api.Transfer{Id: event.GetTransfer().GetId(), From: payer})
-			}
-		}
-	}
-	return w.settleKeys(ctx, keys)
-}
-
-func (w *Workload) settleKeys(ctx context.Context, unsettled []*api.Transfer) error {
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		for len(unsettled) > 0 {
 			page := unsettled[:min(len(unsettled), pageSize)]
@@ -96,7 +102,7 @@ func (w *Workload) settleKeys(ctx context.Context, unsettled []*api.Transfer) er
 			}
 			// Only the open operations are looked up again, since a slow cluster may never answer a whole page in time.
 			for index, receipt := range receipts {
-				if !isOrdered(receipt.Status) && receipt.Status != api.Status_STATUS_DROPPED && receipt.Status != api.Status_STATUS_NOT_FOUND {
+				if !w.isSettled(receipt) {
 					unsettled, err = append(unsettled, page[index]), fmt.Errorf("receipt {%v} is not settled", receipt)
 				}
 			}

@@ -189,3 +189,32 @@ func TestSealDropsAPendingPaymentAndAllowsNoRestoreAfterOneFromDisks(t *testing.
 	l.RunCommand(t, "backup", "--to", location, "--verify").RequireSuccess(t)
 	waitForStatus(t, l.Cluster, isSettled)
 }
+
+func TestSealLeavesAnOpenEscrowToTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	sealed := harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000, Provers: 1, Arguments: []string{"--history-location", location}})
+	group := []client.Transfer{{ID: client.NewID(), From: 1, To: 3, Amount: 1, Linked: true}, {ID: client.NewID(), From: 2, To: 3, Amount: 1}}
+	ledger := sealed.NewClient(t)
+	sealed.OpenEscrows(t, ledger, group...)
+	sealed.RunCommand(t, "cluster", "seal", "--timeout="+harness.Timeout.String()).RequireSuccess(t)
+	waitForAdmission(t, sealed, "is sealed")
+	harness.WaitUntil(t, func() error {
+		answer, err := ledger.GetTransfer(t.Context(), client.Key{From: group[1].From, ID: group[1].ID})
+		if err == nil && answer.Status != client.StatusUnknown {
+			t.Fatalf("the remote member has the receipt %+v, expected no outcome", answer)
+		}
+		if err == nil && answer.Reason != "in_escrow" {
+			return fmt.Errorf("the remote member has the receipt %+v, expected the reason in_escrow", answer)
+		}
+		return err
+	})
+
+	receipts, err := restoreCluster(t, location).NewClient(t).CreateTransfers(t.Context(), group, client.SubmitOptions{})
+	harness.RequireNoError(t, err)
+	for _, receipt := range receipts {
+		if receipt.Status != client.StatusFinal {
+			t.Errorf("the resend to the restored cluster has the receipt %+v, expected a final one", receipt)
+		}
+	}
+}
