@@ -550,6 +550,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [One unreadable file or directory ended a restore](restore-unreadable-source.md)
 - [A read-only copy ordered blocks, and closed periods that it could not know](read-only-copy-diverges.md)
 - [The local restore of a TLS cluster served plain HTTP](restore-drops-tls.md)
+- [After a refused restore, `up` created a new ledger](up-after-refused-restore.md)
 - [A denied group blocked its payers on the stream for good](denied-group-blocks-its-stream.md)
 - [An invalid linked group left its remote payer's money in escrow](invalid-group-strands-an-escrow.md)
 
@@ -584,4 +585,5 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [Eight tests of the SDK could count an abandoned attempt](sdk-tests-count-abandoned-attempts.md)
 - [Tests that relied on one moment of a real cluster](tests-that-read-one-status.md)
 - [The history checker missed overtaking requests and early escrows](checker-misses-order-and-escrows.md)
+- [A lookup on a sealed cluster stayed unknown, and the checker excused too much](sealed-lookup-stays-unknown.md)
 - [A cold read timed out on the host's clock inside the simulation](cold-read-uses-the-hosts-clock.md)

@@ -68,6 +68,9 @@ func addChainFlags(command *cobra.Command) *chainFlags {
 
 // createCluster creates a cluster with a new chain in directory, which the caller has locked.
 func (f *chainFlags) createCluster(directory string, topology *config.Topology) (*config.Cluster, error) {
+	if err := config.CheckNoUnfinishedRestore(directory); err != nil {
+		return nil, err
+	}
 	assets, err := f.buildAssets()
 	if err != nil {
 		return nil, err

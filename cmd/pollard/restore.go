@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -89,13 +90,10 @@ has ended needs none: one from a 'pollard backup', a copy or disks does, even af
 		if flags.Changed("replaces-generation") {
 			options.ReplacedGeneration = new(block.Generation(replacedGeneration))
 		}
-		if options.Directories, err = survivors.Open(*sourcePaths, options.Warn); err != nil {
+		if options.Directories, err = prepareDirectories(*directory, *sourcePaths, options.Warn); err != nil {
 			return err
 		}
 		defer options.Directories.Close()
-		if err := options.Directories.CheckOutside(*directory); err != nil {
-			return err
-		}
 		if flags.Changed("from") {
 			objects, err := options.OpenLocation(*source)
 			if err != nil {
@@ -122,6 +120,25 @@ has ended needs none: one from a 'pollard backup', a copy or disks does, even af
 	rootCommand.AddCommand(command)
 }
 
+// prepareDirectories opens the sources. It also marks directory as that of an unfinished restore, unless that could change a source.
+func prepareDirectories(directory string, sourcePaths []string, warn func(string)) (*survivors.Directories, error) {
+	sources, err := survivors.Open(sourcePaths, warn)
+	if err != nil {
+		if survivors.CheckOutsidePaths(directory, sourcePaths) == nil {
+			err = errors.Join(err, config.MarkUnfinishedRestore(directory))
+		}
+		return nil, err
+	}
+	if err = sources.CheckOutside(directory); err == nil {
+		err = config.MarkUnfinishedRestore(directory)
+	}
+	if err != nil {
+		sources.Close()
+		return nil, err
+	}
+	return sources, nil
+}
+
 // hasTLSEndpoint reports whether a source records an API address with TLS.
 func hasTLSEndpoint(ctx context.Context, options restore.Options) bool {
 	endpoints := liveness.ListEndpoints(options.Directories.Config)
@@ -140,6 +157,7 @@ func restoreCluster(command *cobra.Command, directory string, options restore.Op
 	if err != nil {
 		return err
 	}
+	config.ClearUnfinishedRestore(directory)
 	generations := c.Genesis.GetConfig().GetGenerations()
 	if started := generations[len(generations)-1]; options.IsReadOnly {
 		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as a read-only copy\n", started.GetParentHeight())

@@ -99,6 +99,13 @@ func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string, hasUp
 	}
 }
 
+func TestUpRefusesTheDirectoryOfARestoreThatFoundNoBackup(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "restored")
+	harness.RunCommand(t, "restore", "--from", t.TempDir(), "--data-dir", directory).RequireFailure(t, "holds no backup")
+	harness.RunCommand(t, "up", "--data-dir", directory, "--base-port=0").RequireFailure(t, "repeat 'pollard restore'")
+}
+
 func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	t.Parallel()
 	harness.ForbidFaults(t)

@@ -276,13 +276,28 @@ func (d *Directories) FindGenesis(configDirectory string) (_ *wire.Genesis, gene
 
 // CheckOutside returns an error if path, which need not exist, is in or above a data directory.
 func (d *Directories) CheckOutside(path string) error {
-	path, err := resolvePath(path)
+	var sourcePaths []string
 	for _, member := range d.members {
-		if err == nil && (isWithin(path, member.path) || isWithin(member.path, path)) {
-			err = fmt.Errorf("%s overlaps the source %s: restore into a new directory", path, member.path)
+		sourcePaths = append(sourcePaths, member.path)
+	}
+	return CheckOutsidePaths(path, sourcePaths)
+}
+
+// CheckOutsidePaths returns an error if path is in or above one of sourcePaths. None of them need exist.
+func CheckOutsidePaths(path string, sourcePaths []string) error {
+	path, err := resolvePath(path)
+	if err != nil {
+		return err
+	}
+	for _, source := range sourcePaths {
+		if source, err = resolvePath(source); err != nil {
+			return err
+		}
+		if isWithin(path, source) || isWithin(source, path) {
+			return fmt.Errorf("%s overlaps the source %s: restore into a new directory", path, source)
 		}
 	}
-	return err
+	return nil
 }
 
 func isWithin(path, directory string) bool {

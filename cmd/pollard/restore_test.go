@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/tools/restore"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func writeUnsealedBackup(t *testing.T) *location.Head {
@@ -37,8 +37,8 @@ func writeUnsealedBackup(t *testing.T) *location.Head {
 	return writer.Head()
 }
 
-// A script that goes on after the refusal gets funded test accounts in the place of the restored ledger.
-func TestKnownBugUpCreatesNoLedgerAfterARefusedRestore(t *testing.T) {
+// A script that goes on after the refusal must not get funded test accounts instead of the restored ledger.
+func TestUpCreatesNoLedgerAfterARefusedRestore(t *testing.T) {
 	directory, command := t.TempDir(), new(cobra.Command)
 	command.SetContext(t.Context())
 	command.SetOut(io.Discard)
@@ -53,15 +53,40 @@ func TestKnownBugUpCreatesNoLedgerAfterARefusedRestore(t *testing.T) {
 		Head: writeUnsealedBackup(t), HeightRule: restore.NewestHeight, Topology: topology,
 		Progress: func(string, block.Height, block.Height) {}, Warn: func(string) {},
 	}
-	err = datadir.RunLocked(directory, func() error { return restoreCluster(command, directory, options) })
-	if !strings.Contains(fmt.Sprint(err), "--replaces-generation") {
+	if options.Directories, err = prepareDirectories(directory, nil, options.Warn); err != nil {
+		t.Fatal(err)
+	}
+	runRestore := func() error {
+		return datadir.RunLocked(directory, func() error { return restoreCluster(command, directory, options) })
+	}
+	if err := runRestore(); !strings.Contains(fmt.Sprint(err), "--replaces-generation") {
 		t.Fatalf("the restore returns %v, expected a refusal that names --replaces-generation", err)
 	}
-
-	if _, err = up.openOrCreateCluster(); err == nil {
-		err = errors.New("up has created a new ledger, expected a refusal that names the restore")
-	} else if strings.Contains(strings.ReplaceAll(err.Error(), directory, ""), "restore") {
-		err = nil
+	if _, err := up.openOrCreateCluster(); !strings.Contains(fmt.Sprint(err), "repeat 'pollard restore'") {
+		t.Fatalf("up returns %v, expected a refusal that names the restore", err)
 	}
-	knownbug.ExpectFailure(t, "up has created a new ledger", err)
+
+	options.IsReadOnly = true
+	if err := runRestore(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := up.openOrCreateCluster(); err != nil {
+		t.Errorf("after a successful restore, up returns %v", err)
+	}
+	_, err = prepareDirectories(directory, nil, options.Warn)
+	if err := errors.Join(err, config.CheckNoUnfinishedRestore(directory)); err != nil {
+		t.Errorf("the directory of a cluster has the error %v, expected no mark", err)
+	}
+}
+
+func TestRestoreWithAnUnusableSourceMarksOnlyADirectoryOutsideIt(t *testing.T) {
+	source := t.TempDir()
+	for directory, isMarked := range map[string]bool{filepath.Join(t.TempDir(), "new"): true, filepath.Join(source, "new"): false} {
+		if _, err := prepareDirectories(directory, []string{source, ""}, func(string) {}); err == nil {
+			t.Fatal("the sources were opened, expected an error")
+		}
+		if err := config.CheckNoUnfinishedRestore(directory); (err != nil) != isMarked {
+			t.Errorf("%s has the error %v, but isMarked is %t", directory, err, isMarked)
+		}
+	}
 }
