@@ -564,6 +564,11 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [Resends after lost blocks were rejected, although their payments had run](partly-paid-group-reports-failure.md)
 - [The feed had one event for each kept credit of a split](feed-repeats-recovered-split.md)
 - [The Go SDK kept a lost height, and could not stop at lost blocks](go-sdk-ignores-losses.md)
+- [A lost account's partly kept split answered `conflict`](lost-accounts-split-underpays.md)
+- [A lost account's kept remote member was rejected](lost-accounts-member-pays-twice.md)
+- [A lost account's captured hold opened again](lost-accounts-hold-reopens.md)
+- [An inferred payout gives a refunder the other payees' credits](refunder-takes-other-credits.md)
+- [The feed had one event for each refund of a lost payout](feed-repeats-inferred-payout.md)
 
 ### Status and diagnostics
 

@@ -12,7 +12,7 @@ The ID then answers `partly_lost`, the report lists the credit, and the deadline
 | Pay the whole escrow to the refunder | An escrow's record does not say whether its member is a transfer or a split |
 | Debit the escrow for the refund, without an operation | The statements of both accounts would not add up |
 
-**What remains.** Refunds in several lost blocks give one such payout each, so the feed has that ID at several heights. If the refunder's shard and the coordinator are two different lost shards, the escrow is still returned whole.
+**What remains.** A split's refunder [can get more than its credit](refunder-takes-other-credits.md). If the refunder's shard and the coordinator are two different lost shards, the escrow is still returned whole.
 A substitute whose payouts exceed a block's weight is refused.
 
 **Cost.** None outside a recovery. **Tests:** `TestRefundOfALostPayoutIsNotReturnedAgain`, the simulation's `TestLostPayoutPaysForItsKeptRefunds`, `TestLostBlocksRunbookRestoresEveryBalance`.

@@ -28,7 +28,9 @@ type lossReport struct {
 	LastNumber  uint64 `json:"last_number"`
 	FirstHeight uint64 `json:"first_height"`
 	Debits      []struct {
-		ID string `json:"id"`
+		ID     string `json:"id"`
+		To     uint64 `json:"to"`
+		Amount uint64 `json:"amount"`
 	} `json:"debits"`
 	NewDebts []struct {
 		Account uint64 `json:"account"`

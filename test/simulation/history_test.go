@@ -160,6 +160,7 @@ func (s *simulation) checkHistory() error {
 func (s *simulation) replayChain(substitutes map[block.Hash][]byte, lastCheckedHeight block.Height) (*model, error) {
 	reference, previous := newModel(s.shardCount, s.listGenesisAccounts()), &block.Entry{ChainHash: s.chainID}
 	reference.groups, reference.attemptsByKey = s.generator.groups, s.attemptsByKey
+	losses := groupSubstitutes(substitutes)
 	for height := block.Height(1); height <= max(s.observeNodes(), block.Height(len(s.entries))); height++ {
 		entry := s.entries[height]
 		if entry == nil {
@@ -173,7 +174,7 @@ func (s *simulation) replayChain(substitutes map[block.Hash][]byte, lastCheckedH
 			return nil, fmt.Errorf("P1: the body at height %d was never replicated: %w", height, err)
 		}
 		if substitute, _ := block.DecodeBody(substitutes[entry.Header.BodyHash]); substitute != nil {
-			err, body = reference.applySubstitute(entry, substitute, body), substitute
+			err, body = reference.applySubstitute(entry, substitute, body, losses[lossKey{substitute.Shard, substitute.Substitute.PlanHash}]), substitute
 		} else if body.ResumedHeight != 0 && reference.shards[body.Shard].lostHash != entry.Header.ParentHash {
 			break
 		} else {

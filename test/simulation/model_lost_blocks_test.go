@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -83,8 +84,8 @@ func (models eraModels) checkAttempt(current *attempt, siblings []*attempt) erro
 	return nil
 }
 
-// applySubstitute is applyBlock for a lost block, whose own body was original.
-func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body) error {
+// applySubstitute is applyBlock for a lost block, whose own body was original. loss has the shard's substitutes of the same recovery.
+func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body, loss []*block.Body) error {
 	header, shard := body.GetEffectiveHeader(&entry.Header), &m.shards[entry.Header.Shard]
 	amended := *entry
 	amended.Header.NewRoot = header.NewRoot
@@ -120,7 +121,7 @@ func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body) 
 			return fmt.Errorf("%s: %w", describeOperation(&body.Operations[index]), err)
 		}
 	}
-	if err := m.applyInferredPayouts(entry, body, body.Operations[len(body.Operations)-inferredCount:]); err != nil {
+	if err := m.applyInferredPayouts(entry, body, len(body.Operations)-inferredCount, loss); err != nil {
 		return err
 	}
 	if len(m.unrecorded) > 0 {
@@ -130,38 +131,82 @@ func (m *model) applySubstitute(entry *block.Entry, body, original *block.Body) 
 	return m.checkTotals(header)
 }
 
-// applyInferredPayouts requires that recorded pays each refund of body from the open escrow of its payment, as far as that reaches.
-func (m *model) applyInferredPayouts(entry *block.Entry, body *block.Body, recorded []block.Operation) error {
-	for index := range body.Operations {
-		refund := &body.Operations[index]
-		if refund.Kind != block.KindRefund || body.Format < block.Format6 {
+// lossKey identifies the substitutes of one shard in one recovery.
+type lossKey struct {
+	shard    block.ShardID
+	planHash uint64
+}
+
+func groupSubstitutes(substitutes map[block.Hash][]byte) map[lossKey][]*block.Body {
+	losses := map[lossKey][]*block.Body{}
+	for _, encoded := range substitutes {
+		if body, _ := block.DecodeBody(encoded); body != nil {
+			key := lossKey{body.Shard, body.Substitute.PlanHash}
+			losses[key] = append(losses[key], body)
+		}
+	}
+	return losses
+}
+
+// sumKeptRefunds returns what each payee has refunded of the payment key in loss.
+func sumKeptRefunds(key block.Key, loss []*block.Body) map[block.AccountID]uint64 {
+	sums := map[block.AccountID]uint64{}
+	for _, body := range loss {
+		for index := range body.Operations {
+			if refund := &body.Operations[index]; refund.Kind == block.KindRefund && refund.Details.Target == key && body.Format >= block.Format6 {
+				sums[refund.From] += refund.Amount
+			}
+		}
+	}
+	return sums
+}
+
+// applyInferredPayouts requires that the operations of body from firstInferred on pay all refunds in loss from the open escrows of
+// their payments, as far as those reach. That is due in the first substitute that refunds a payment or has a credit of it.
+func (m *model) applyInferredPayouts(entry *block.Entry, body *block.Body, firstInferred int, loss []*block.Body) error {
+	recorded, isVisited := body.Operations[firstInferred:], map[block.Key]bool{}
+	for index := range firstInferred {
+		operation := &body.Operations[index]
+		key := operation.Key()
+		if operation.Kind == block.KindRefund {
+			key = operation.Details.Target
+		}
+		escrow, earlier := m.escrows[key], m.records[key]
+		if body.Format < block.Format6 || isVisited[key] || escrow == nil || !escrow.isConsumed ||
+			escrow.operation.Details.EscrowAccount.Shard(m.shardCount) != body.Shard || earlier != nil && (earlier.entry != entry || !m.partlyLostKeys[key]) {
 			continue
 		}
-		key := refund.Details.Target
-		escrow := m.escrows[key]
-		if escrow == nil || !escrow.isConsumed || escrow.operation.Details.EscrowAccount.Shard(m.shardCount) != body.Shard ||
-			m.records[key] != nil && !m.partlyLostKeys[key] || escrow.paidAmount == escrow.operation.Amount {
-			continue
+		isVisited[key] = true
+		sums := sumKeptRefunds(key, loss)
+		for _, payee := range slices.Sorted(maps.Keys(sums)) {
+			leg := block.Leg{To: payee, Amount: min(sums[payee], escrow.operation.Amount-escrow.paidAmount)}
+			if leg.Amount == 0 {
+				break
+			}
+			if len(recorded) == 0 || recorded[0].Key() != key || recorded[0].Details.Legs[0] != leg {
+				return fmt.Errorf("the substitute lacks the payout of %+v that the refunds of %s prove", leg, describeOperation(escrow.operation))
+			}
+			m.applyInferredPayout(entry, &recorded[0])
+			recorded = recorded[1:]
 		}
-		leg := block.Leg{To: refund.From, Amount: min(refund.Amount, escrow.operation.Amount-escrow.paidAmount)}
-		if len(recorded) == 0 || recorded[0].Key() != key || recorded[0].Details.Legs[0] != leg {
-			return fmt.Errorf("the substitute lacks the payout of %+v that %s proves", leg, describeOperation(refund))
-		}
-		payout := &recorded[0]
-		recorded, m.partlyLostKeys[key] = recorded[1:], true
-		escrow.paidAmount += leg.Amount
-		if m.records[key] == nil {
-			m.records[key] = &record{operation: payout, entry: entry, sequence: len(m.records) + len(m.escrows), isRecovered: true}
-		}
-		m.addLines(entry.Height, payout.GetDebitedAccount(), new(payout.NewCredit(leg.To, leg.Amount)))
-		m.updateAccount(payout.GetDebitedAccount(), func(account *modelAccount) { account.balance -= int64(leg.Amount) })
-		m.updateAccount(leg.To, func(payee *modelAccount) { payee.balance += int64(leg.Amount) })
-		m.orphanedRefunds[payment{key, leg.To}] -= leg.Amount
 	}
 	if len(recorded) > 0 {
 		return fmt.Errorf("no refund proves %s", describeOperation(&recorded[0]))
 	}
 	return nil
+}
+
+func (m *model) applyInferredPayout(entry *block.Entry, payout *block.Operation) {
+	key, leg := payout.Key(), payout.Details.Legs[0]
+	m.partlyLostKeys[key] = true
+	m.escrows[key].paidAmount += leg.Amount
+	if m.records[key] == nil {
+		m.records[key] = &record{operation: payout, entry: entry, sequence: len(m.records) + len(m.escrows), isRecovered: true}
+	}
+	m.addLines(entry.Height, payout.GetDebitedAccount(), new(payout.NewCredit(leg.To, leg.Amount)))
+	m.updateAccount(payout.GetDebitedAccount(), func(account *modelAccount) { account.balance -= int64(leg.Amount) })
+	m.updateAccount(leg.To, func(payee *modelAccount) { payee.balance += int64(leg.Amount) })
+	m.orphanedRefunds[payment{key, leg.To}] -= leg.Amount // It wraps until the later substitutes have added their refunds.
 }
 
 // applyRecovered takes the credit from the substitute. The model of its receiver compares it with what that has consumed.
@@ -290,16 +335,23 @@ func (m *model) checkPartlyLost(key block.Key, answer receipt.Receipt) (isChecke
 	return answer.Refusal == receipt.RefusalPartlyLost, nil
 }
 
-// checkPartlyLostRequest is checkPartlyLost for a submission, which may also follow its linked group or the payment that it refunds.
+// checkPartlyLostRequest is checkPartlyLost for a submission. One that was not kept may also follow its linked group or the payment
+// that it refunds.
 func (m *model) checkPartlyLostRequest(request *block.Operation, answer receipt.Receipt) (isChecked bool, _ error) {
-	isRelated := func(member *block.Operation) bool {
-		kept := m.records[member.Key()]
-		return m.partlyLostKeys[member.Key()] || kept != nil && kept.isRecovered && kept.operation.Result == block.ResultOK
+	isKept := func(operation *block.Operation) bool {
+		kept := m.records[operation.Key()]
+		return m.partlyLostKeys[operation.Key()] || kept != nil && kept.isRecovered && kept.operation.Result == block.ResultOK
 	}
-	isInRecoveredGroup := request.GetDetails().Link != (block.Link{}) && slices.ContainsFunc(m.groups[request.Key()], isRelated)
-	refundsLostCredit := request.Kind == block.KindRefund && m.partlyLostKeys[request.Details.Target]
-	if answer.Refusal == receipt.RefusalPartlyLost && (isInRecoveredGroup || refundsLostCredit) {
+	isInRecoveredGroup := request.GetDetails().Link != (block.Link{}) && slices.ContainsFunc(m.groups[request.Key()], isKept)
+	if answer.Refusal == receipt.RefusalPartlyLost && !isKept(request) && (isInRecoveredGroup || m.refundsLostCredit(request)) {
 		return true, nil
 	}
 	return m.checkPartlyLost(request.Key(), answer)
+}
+
+// refundsLostCredit reports whether request refunds a partly lost payment from the shard that has lost it. The other shards have kept their credits.
+func (m *model) refundsLostCredit(request *block.Operation) bool {
+	key := request.GetDetails().Target
+	paid := m.records[key]
+	return request.Kind == block.KindRefund && m.partlyLostKeys[key] && paid != nil && paid.entry.Header.Shard == request.From.Shard(m.shardCount)
 }

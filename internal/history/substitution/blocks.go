@@ -105,7 +105,7 @@ func (r *Recovery) readBodies(ctx context.Context, blocks []*orderedBlock) (err 
 func (r *Recovery) collectOutboxes(ctx context.Context) error {
 	// A shard is complete once it has consumed a segment above lastHeight, or has no further body.
 	isComplete, height := make([]bool, len(r.ordered.View.Shards)), r.uploaded.View.Height
-	isLostHeight := map[block.Height]bool{}
+	lostHeaders := map[block.Height]*block.Header{}
 	needsBody := func(entry *block.Entry) bool { return !isComplete[entry.Header.Shard] }
 	err := r.visitBlocks(ctx, r.ordered.View.Height, needsBody, func(blocks []orderedBlock) error {
 		for index := range blocks {
@@ -113,13 +113,13 @@ func (r *Recovery) collectOutboxes(ctx context.Context) error {
 			shard := next.Entry.Header.Shard
 			height = next.Entry.Height
 			if r.isLost(&next.Entry.Header) {
-				isLostHeight[height], r.firstHeight = true, cmp.Or(r.firstHeight, height)
+				lostHeaders[height], r.firstHeight = new(next.Entry.Header), cmp.Or(r.firstHeight, height)
 			}
 			for position := 0; next.body != nil && position < len(next.body.Segments); position++ {
 				segment := next.body.Segments[position].InboxSegment
 				isComplete[shard] = segment.Height >= r.lastHeight
-				if isLostHeight[segment.Height] {
-					r.addSegment(shard, segment)
+				if sender := lostHeaders[segment.Height]; sender != nil {
+					r.addSegment(sender, shard, segment)
 				}
 			}
 		}
@@ -133,8 +133,8 @@ func (r *Recovery) collectOutboxes(ctx context.Context) error {
 	})
 	for shard, inbox := range r.ordered.Inboxes {
 		for _, segment := range inbox {
-			if isLostHeight[segment.Height] {
-				r.addSegment(shard, segment)
+			if sender := lostHeaders[segment.Height]; sender != nil {
+				r.addSegment(sender, shard, segment)
 			}
 		}
 	}
@@ -144,7 +144,10 @@ func (r *Recovery) collectOutboxes(ctx context.Context) error {
 	return err
 }
 
-func (r *Recovery) addSegment(destination block.ShardID, segment block.InboxSegment) {
+func (r *Recovery) addSegment(sender *block.Header, destination block.ShardID, segment block.InboxSegment) {
 	r.outboxes[segment.Height] = append(r.outboxes[segment.Height], block.NewSegment(destination, segment.Credits))
 	r.creditCount += len(segment.Credits)
+	if sender.Format >= block.Format6 {
+		r.shards[sender.Shard].refunds.AddCredits(segment.Credits)
+	}
 }

@@ -31,6 +31,8 @@ type lostShard struct {
 	consumedCount uint64
 	// loss is that of the builder's last block if that is a substitute, and otherwise zero.
 	loss block.Loss
+	// refunds is state.LostBlock.Refunds.
+	refunds state.KeptRefunds
 }
 
 func (r *Recovery) isLost(header *block.Header) bool {
@@ -61,7 +63,7 @@ func (r *Recovery) listShardEntries(ctx context.Context, shard block.ShardID, fi
 // addShard does nothing if the location and a replica with heldNumber have all of the shard's blocks.
 func (r *Recovery) addShard(ctx context.Context, shard block.ShardID, heldNumber block.Number) (err error) {
 	uploaded, ordered := &r.uploaded.View.Shards[shard], &r.ordered.View.Shards[shard]
-	added := &lostShard{inbox: r.uploaded.Inboxes[shard], consumedCount: uploaded.InboxCursor}
+	added := &lostShard{inbox: r.uploaded.Inboxes[shard], consumedCount: uploaded.InboxCursor, refunds: state.KeptRefunds{}}
 	if added.heldNumber, err = r.readUnlistedBodies(ctx, shard, max(heldNumber, uploaded.Number)); err != nil || added.heldNumber >= ordered.Number {
 		return err
 	}
@@ -175,7 +177,7 @@ func (r *Recovery) buildSubstitute(shard *lostShard, lost *orderedBlock) (err er
 	}
 	shard.loss.PlanHash = r.planHash
 	slices.SortFunc(outbox, func(a, b block.Segment) int { return cmp.Compare(a.Destination, b.Destination) })
-	input := state.LostBlock{Header: header, Loss: shard.loss, Assets: current.ListAssets().ApplyHeader(header)}
+	input := state.LostBlock{Header: header, Loss: shard.loss, Assets: current.ListAssets().ApplyHeader(header), Refunds: shard.refunds}
 	for _, segment := range outbox {
 		for index := range segment.Credits {
 			input.Operations = block.AppendRecovered(input.Operations, &segment.Credits[index])

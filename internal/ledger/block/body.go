@@ -62,7 +62,7 @@ func (b *Body) Weight() int {
 }
 
 // VisitKeys calls visit for each key under which the ID index lists a record of the body: an
-// operation's own identity, the hold that an operation ended, the payment of a diversion or a release, a NewLostPayerKey, and
+// operation's own identity, the hold that an operation ended, the payment of a diversion or a release, each NewLostPayerKey, and
 // a credit's source. position counts the operations and then the credits.
 func (b *Body) VisitKeys(visit func(key Key, position int)) {
 	for position := range b.Operations {
@@ -79,6 +79,9 @@ func (b *Body) VisitKeys(visit func(key Key, position int)) {
 		}
 		if operation.Details != nil && operation.Details.Resolved.HasLostPayer {
 			visit(NewLostPayerKey(operation.ID), position)
+			if operation.Kind == KindCapture {
+				visit(NewLostPayerKey(operation.Details.Target.ID), position)
+			}
 		}
 	}
 	position := len(b.Operations)

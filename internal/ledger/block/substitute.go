@@ -175,20 +175,33 @@ func (o *Operation) IsRecoveredFrom(request *Operation) bool {
 	return o.Kind == request.Kind && (o.IsPartlyLost() || o.To == request.To && (o.Amount == request.Amount || request.GetDetails().UpTo && o.Amount < request.Amount))
 }
 
-// NewLostPayerKey returns a second key for the recovered operations with id and HasLostPayer. The caller replaces such a payer with
-// a new account, so a resend has another key.
+// NewLostPayerKey returns a second key for the recovered operations with HasLostPayer that have id, or capture a hold with id. The
+// caller replaces such a payer with a new account, so a resend has another key.
 func NewLostPayerKey(id OperationID) Key { return Key{From: math.MaxUint64, ID: id} }
 
 // IsRepeatedBy reports whether request has the ID and the payment of the operation, which has HasLostPayer, and a newer payer.
 func (o *Operation) IsRepeatedBy(request *Operation) bool {
-	if o.ID != request.ID || o.From >= request.From || !o.IsRecoveredFrom(request) {
+	switch details := request.GetDetails(); {
+	case o.ID != request.ID || o.From >= request.From:
 		return false
+	case o.GetStage() == StageEscrow: // The new payer changes the group's hash, and the credit does not name the member's payees.
+		return details.Stage == StageEscrow && o.Details.EscrowAccount == details.EscrowAccount && o.Amount == request.Amount
+	case !o.IsRecoveredFrom(request):
+		return false
+	case o.Kind == KindSplit:
+		return slices.Contains(details.Legs, o.Details.Legs[0])
+	default:
+		return o.Kind != KindCapture || o.Details.Target.ID == details.Target.ID
 	}
-	return o.Kind != KindSplit || slices.Contains(request.GetDetails().Legs, o.Details.Legs[0])
+}
+
+// IsHoldRepeatedBy reports whether the operation, which has HasLostPayer, has captured a hold that request repeats from a newer payer.
+func (o *Operation) IsHoldRepeatedBy(request *Operation) bool {
+	return o.Kind == KindCapture && request.Kind == KindHold && o.Details.Target.ID == request.ID && o.From < request.From
 }
 
 // NewInferredPayout returns the recovered operation that pays leg from the escrow of the member key. From Format6 on, a substitute
-// has one for a surviving refund of a payout whose credit was local, and so is lost. The rest of the payout is unknown, as for a split.
+// has one for the surviving refunds of a payout whose credit was local, and so is lost. The rest of the payout is unknown, as for a split.
 func NewInferredPayout(key Key, escrowAccount AccountID, leg Leg) Operation {
 	details := &Details{Legs: []Leg{leg}}
 	details.RemoteMember, details.Resolved.IsRecovered = RemoteMember{EscrowAccount: escrowAccount, Stage: StagePayout}, true

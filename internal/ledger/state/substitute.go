@@ -29,6 +29,8 @@ type LostBlock struct {
 	Segments []block.InboxSegment
 	// Operations is a result of block.AppendRecovered for each surviving credit, in the outbox's order.
 	Operations []block.Operation
+	// Refunds has those of all the shard's lost blocks. BuildSubstitute removes the payments that it has dealt with.
+	Refunds KeptRefunds
 }
 
 // BuildSubstitute executes the substitute of the shard's next block, and returns it. After an error the Builder is undefined.
@@ -48,7 +50,7 @@ func (b *Builder) BuildSubstitute(lost LostBlock) (*block.Body, error) {
 		return nil, err
 	}
 	if body.Format >= block.Format6 {
-		body.Operations = b.markCountedHolds(body.Operations)
+		body.Operations = append(b.markCountedHolds(body.Operations), lost.Refunds.takePayouts(body.Operations, b.state.shardCount)...)
 	}
 	body, err := b.state.executeSubstitute(body)
 	if err != nil {
@@ -97,7 +99,7 @@ func (s *State) replaySubstitute(body *block.Body) error {
 }
 
 // executeSubstitute returns a copy of input with everything that execution determines but the root. It ignores the operations of
-// input that are not recovered from a credit.
+// input that are not recovered.
 func (s *State) executeSubstitute(input *block.Body) (*block.Body, error) {
 	body, substitute := *input, *input.Substitute
 	body.Substitute, body.Operations, body.Segments = &substitute, nil, slices.Clone(input.Segments)
@@ -137,7 +139,7 @@ func (s *State) executeSubstitute(input *block.Body) (*block.Body, error) {
 		}
 		body.Operations = append(body.Operations, operation)
 	}
-	if err := s.inferPayouts(&body); err != nil {
+	if err := s.executeInferredPayouts(input, &body); err != nil {
 		return nil, err
 	}
 	for index := range debts {
@@ -181,7 +183,9 @@ func (s *State) closeAccounts(substitute *block.Substitute) (err error) {
 func (s *State) listDebts(body *block.Body) (debts []block.DebtChange) {
 	var accounts []block.AccountID
 	for index := range body.Operations {
-		if operation := &body.Operations[index]; operation.IsRecovered() {
+		if operation := &body.Operations[index]; operation.IsInferredPayout(s.shardCount) {
+			accounts = append(accounts, operation.Details.Legs[0].To)
+		} else if operation.IsRecovered() {
 			accounts = append(accounts, operation.GetDebitedAccount())
 		}
 	}
@@ -197,9 +201,9 @@ func (s *State) listDebts(body *block.Body) (debts []block.DebtChange) {
 	return debts
 }
 
-// hasLostPayer reports whether the recovered operation is a payment from an account that firstAssets, the totals before the loss, lack.
+// hasLostPayer reports whether the recovered operation debits an account that firstAssets, the totals before the loss, lack.
 func (s *State) hasLostPayer(operation *block.Operation, firstAssets block.ShardAssets) bool {
-	if operation.GetStage() != block.StageNone || operation.From.IsSystem(s.shardCount) {
+	if operation.GetStage() == block.StagePayout || operation.From.IsSystem(s.shardCount) {
 		return false
 	}
 	asset := operation.From.Asset(s.shardCount)
@@ -248,43 +252,6 @@ func (s *State) executeRecovered(operation *block.Operation) error {
 		payer.Serials, s.lastCounterSerial = CounterSerials{}, max(s.lastCounterSerial, details.Resolved.DailySerial, details.Resolved.MonthlySerial)
 	}
 	s.storeAccount(&payer)
-	return nil
-}
-
-// inferPayouts executes and appends a payout for each refund in body whose payment still has an escrow. The refund proves that the
-// escrow has paid that amount, so its return would repay the payer again. It follows the surviving credits of the same escrows.
-func (s *State) inferPayouts(body *block.Body) error {
-	if body.Format < block.Format6 {
-		return nil
-	}
-	var payouts []block.Operation
-	for index := range body.Operations {
-		refund := &body.Operations[index]
-		if refund.Kind != block.KindRefund {
-			continue
-		}
-		slot := s.findHoldSlot(refund.Details.Target)
-		if slot == 0 {
-			continue
-		}
-		open := s.decodeHold(s.getHoldRecord(slot))
-		if !open.isEscrow() {
-			continue
-		}
-		// The refunder of a split may have refunded more than the escrow has left.
-		payout := block.NewInferredPayout(open.key, open.to, block.Leg{To: refund.From, Amount: min(refund.Amount, open.amount)})
-		if err := s.executeRecovered(&payout); err != nil {
-			return err
-		}
-		if _, err := s.creditAccount(refund.From, payout.Amount, true); err != nil {
-			return err
-		}
-		payouts = append(payouts, payout)
-	}
-	body.Operations = append(body.Operations, payouts...)
-	if len(payouts) > 0 && body.Weight() > block.MaxWeight {
-		return fmt.Errorf("%w: %d refunds of lost payouts take the substitute's weight above %d", ErrUndecidable, len(payouts), block.MaxWeight)
-	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -123,13 +124,15 @@ func TestRecoveredRefundForbidsTheReturnOfItsPaymentsDiversion(t *testing.T) {
 }
 
 // substituteBlocks replaces one block of builder for each element of credits, which that block has sent, and has a follower replay them.
-func substituteBlocks(t *testing.T, builder *state.Builder, format block.Format, credits ...[]block.Credit) {
+func substituteBlocks(t *testing.T, builder *state.Builder, format block.Format, credits ...[]block.Credit) (substitutes []*block.Body) {
 	t.Helper()
 	header := builder.Seal().Header
 	follower, loss := builder.State().Clone(), block.Loss{FirstNumber: header.Number + 1, FirstHeight: 3, FirstAssets: builder.State().ListAssets()}
+	refunds := state.KeptRefunds{}
+	refunds.AddCredits(slices.Concat(credits...))
 	for _, sent := range credits {
 		header.Number, header.Format = header.Number+1, format
-		lost := state.LostBlock{Header: &header, Loss: loss, Assets: builder.State().ListAssets()}
+		lost := state.LostBlock{Header: &header, Loss: loss, Assets: builder.State().ListAssets(), Refunds: refunds}
 		for index := range sent {
 			lost.Operations = block.AppendRecovered(lost.Operations, &sent[index])
 		}
@@ -138,10 +141,12 @@ func substituteBlocks(t *testing.T, builder *state.Builder, format block.Format,
 		decoded, err := block.DecodeBody(body.Encode())
 		requireNoError(t, err)
 		requireNoError(t, follower.ApplyBody(decoded, nil))
+		substitutes = append(substitutes, body)
 	}
 	if actual := state.NewBuilder(follower, header.ChainID, 0, 0, block.Hash{}).Root(); actual != builder.Root() {
 		t.Fatalf("the follower has root %s, expected %s", actual, builder.Root())
 	}
+	return substitutes
 }
 
 func TestRecoveredCapturesCountTheirHoldOnce(t *testing.T) {

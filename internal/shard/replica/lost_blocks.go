@@ -54,7 +54,8 @@ func endsLostHold(record store.Record) bool {
 	return record.Operation != nil && record.Operation.IsRecovered() && record.Operation.Kind == block.KindCapture
 }
 
-// findLostPayerRecords refuses each new operation of read that repeats a surviving debit of a lost account, and so would pay it twice.
+// findLostPayerRecords refuses each new operation of read that repeats a surviving debit of a lost account or its hold, and so could
+// pay it twice.
 func findLostPayerRecords(source *store.Store, shard block.ShardID, read *leader.Read) error {
 	var keys []block.Key
 	var indexes []int
@@ -64,8 +65,15 @@ func findLostPayerRecords(source *store.Store, shard block.ShardID, read *leader
 		}
 	}
 	return source.FindRecords(keys, func(keyIndex int, record store.Record) {
-		if index := indexes[keyIndex]; record.Operation != nil && record.Operation.IsRepeatedBy(read.Operations[index]) {
-			read.Inputs[index] = leader.Input{Recorded: record.Operation, Outcome: receipt.NewRefused(shard, receipt.RefusalConflict)}
+		switch kept, request, input := record.Operation, read.Operations[indexes[keyIndex]], &read.Inputs[indexes[keyIndex]]; {
+		case kept == nil:
+		case kept.IsHoldRepeatedBy(request):
+			input.Outcome = receipt.NewRefused(shard, receipt.RefusalPartlyLost)
+		case !kept.IsRepeatedBy(request):
+		case kept.IsPartlyLost():
+			*input = leader.Input{Recorded: kept, Outcome: receipt.NewRefused(shard, receipt.RefusalPartlyLost)}
+		default:
+			*input = leader.Input{Recorded: kept, Outcome: receipt.NewRefused(shard, receipt.RefusalConflict)}
 		}
 	})
 }

@@ -15,9 +15,53 @@ type SubstitutedRange struct {
 	LastNumber  uint64 `json:"last_number"`
 }
 
+// inferredPayouts checks that refunds prove each block.NewInferredPayout. Its execution cannot, since they may be in later substitutes.
+type inferredPayouts struct {
+	// unprovenAmounts has the payouts less their refunds so far.
+	unprovenAmounts map[block.Payment]uint64
+	// epoch is that of the last substitute.
+	epoch block.Epoch
+}
+
+func (p *inferredPayouts) addSubstitute(body *block.Body, shardCount int) {
+	if p.unprovenAmounts == nil || body.Epoch.Generation() != p.epoch.Generation() {
+		p.unprovenAmounts = map[block.Payment]uint64{}
+	}
+	p.epoch = body.Epoch
+	for index := range body.Operations {
+		if payout := &body.Operations[index]; payout.IsInferredPayout(shardCount) {
+			p.unprovenAmounts[block.Payment{Key: payout.Key(), Payee: payout.Details.Legs[0].To}] += payout.Amount
+		}
+	}
+	for index := range body.Operations {
+		refund := &body.Operations[index]
+		if refund.Kind != block.KindRefund {
+			continue
+		}
+		if payment := refund.GetRefundedPayment(); p.unprovenAmounts[payment] > refund.Amount {
+			p.unprovenAmounts[payment] -= refund.Amount
+		} else {
+			delete(p.unprovenAmounts, payment)
+		}
+	}
+}
+
+// endLoss takes a block that is no substitute. If that starts a generation, a restore may have lost the substitutes with the refunds.
+func (p *inferredPayouts) endLoss(header *block.Header) error {
+	count := len(p.unprovenAmounts)
+	p.unprovenAmounts = nil
+	if count > 0 && header.Epoch.Generation() == p.epoch.Generation() {
+		return fmt.Errorf("the substitutes before block %d of shard %d have %d payouts that exceed their refunds", header.Number, header.Shard, count)
+	}
+	return nil
+}
+
 // replayBody re-executes a block or its substitute.
 func (s *shardAuditor) replayBody(header *block.Header, encoded []byte) (*state.SealedBlock, error) {
 	if !block.IsSubstitute(encoded) {
+		if err := s.inferredPayouts.endLoss(header); err != nil {
+			return nil, err
+		}
 		return s.builder.ReplayBlock(header, encoded)
 	}
 	body, err := block.DecodeBody(encoded)
@@ -33,6 +77,7 @@ func (s *shardAuditor) replayBody(header *block.Header, encoded []byte) (*state.
 	if err := s.builder.FollowBlock(header, encoded); err != nil {
 		return nil, err
 	}
+	s.inferredPayouts.addSubstitute(body, s.builder.State().ShardCount())
 	if last := len(s.substitutedRanges) - 1; last >= 0 && s.substitutedRanges[last].LastNumber+1 == uint64(header.Number) {
 		s.substitutedRanges[last].LastNumber++
 	} else {

@@ -27,6 +27,7 @@ type shardAuditor struct {
 	runWeight         int
 	proverKeys        []string
 	substitutedRanges []SubstitutedRange
+	inferredPayouts   inferredPayouts
 
 	proofCount, operationCount, rejectionCount uint64
 }
