@@ -11,7 +11,6 @@ The order of the rows, repeated rows, Unicode forms and the rows of later accoun
 | Rejected option | Why |
 | --- | --- |
 | The hash of `account-ids.csv` itself | A spreadsheet changes its line endings, quotes and order |
-| Covering the hash by the chain ID | Clients of earlier releases would compute another ID, and refuse all evidence |
 
 **What remains.** An earlier import has no hash (`TestKnownBugWrongAccountMapOfAnEarlierImportIsRefused`). The check is the command's: an administrator who calls `LoadReferences` with `complete` still asserts it.
 

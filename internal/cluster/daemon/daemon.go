@@ -16,6 +16,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
@@ -64,6 +65,8 @@ type daemon struct {
 	unsavedConfig chan struct{}
 	// reloadError is the result of the last reload of credentials.
 	reloadError atomic.Pointer[error]
+	// references is a node's table of imported references, if it has one.
+	references atomic.Pointer[genesis.CheckedTable]
 }
 
 // service is the part of a process that depends on its role.
@@ -155,6 +158,7 @@ func (d *daemon) buildHostReport() *wire.HostReport {
 	if err := d.reloadError.Load(); err != nil && *err != nil {
 		report.CredentialError = strings.ToValidUTF8((*err).Error(), "?")
 	}
+	report.ReferencesHash, report.IsHashingReferences = d.references.Load().GetHash()
 	leaf := d.credentials.GetPublicCertificate().Leaf
 	report.ApiCertificateLifetimeSeconds = leaf.NotAfter.Unix() - leaf.NotBefore.Unix()
 	return report

@@ -37,12 +37,13 @@ type adminNode struct {
 
 func (d *daemon) startNode() (*service, error) {
 	var imported backend.ImportedReferences
-	table, err := genesis.OpenReferences(d.Process.Genesis, d.Process.GetBalancesParent())
+	table, err := genesis.OpenCheckedTable(context.Background(), d.Process.Genesis, d.Process.GetBalancesParent(), d.GetKnownConfig, d.Logger)
 	if err != nil {
 		return nil, err
 	} else if table != nil {
 		imported = table
 	}
+	d.references.Store(table)
 	changes := new(admin.ChangeIndex)
 	eventloop.Repeat(d.loop, admin.ProgressInterval, func() bool {
 		changes.RecordProgress()

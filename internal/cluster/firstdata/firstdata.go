@@ -24,6 +24,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -89,7 +90,7 @@ func DownloadBalances(ctx context.Context, process *config.Process, dataDirector
 	if err := os.RemoveAll(staging); err != nil {
 		return err
 	}
-	if err := downloadOrigin(ctx, head, int(stored.GetShardCount()), staging); err != nil {
+	if err := downloadOrigin(ctx, head, process.Genesis, staging); err != nil {
 		return err
 	}
 	if err := os.Rename(filepath.Join(staging, genesis.BalancesDirectory), target); err != nil {
@@ -98,10 +99,10 @@ func DownloadBalances(ctx context.Context, process *config.Process, dataDirector
 	return cmp.Or(os.Remove(staging), datadir.SyncDirectory(dataDirectory))
 }
 
-func downloadOrigin(ctx context.Context, head *location.Head, shardCount int, directory string) error {
+func downloadOrigin(ctx context.Context, head *location.Head, expected *wire.Genesis, directory string) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentShards)
-	for shard := range block.ShardID(shardCount) {
+	for shard := range block.ShardID(expected.GetShardCount()) {
 		group.Go(func() error {
 			opening, err := head.ReadOpeningState(groupCtx, shard)
 			if err != nil {
@@ -113,14 +114,15 @@ func downloadOrigin(ctx context.Context, head *location.Head, shardCount int, di
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return DownloadReferences(ctx, head, directory)
+	return DownloadReferences(ctx, head, expected, directory)
 }
 
-// DownloadReferences writes the table of imported references to directory, if head lists one.
-func DownloadReferences(ctx context.Context, head *location.Head, directory string) error {
+// DownloadReferences writes the table of imported references to directory, if head lists one. It refuses a table
+// that differs from the hash in expected.
+func DownloadReferences(ctx context.Context, head *location.Head, expected *wire.Genesis, directory string) error {
 	names, err := head.ListReferenceParts(ctx)
 	if len(names) == 0 {
 		return err
 	}
-	return genesis.SaveReferences(directory, func(table io.Writer) error { return head.CopyReferenceParts(ctx, names, table) })
+	return genesis.SaveReferences(expected, directory, func(table io.Writer) error { return head.CopyReferenceParts(ctx, names, table) })
 }

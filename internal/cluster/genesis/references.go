@@ -73,7 +73,7 @@ func (m *importer) writeReferences(ctx context.Context, genesis *wire.Genesis, g
 		return err
 	}
 	sortRecords(records)
-	return SaveReferences(m.OutputDirectory, func(writer io.Writer) (err error) {
+	return writeReferencesFile(m.OutputDirectory, func(writer io.Writer) (err error) {
 		genesis.ReferencesHash, err = writeRecords(writer, genesis, records)
 		return err
 	})
@@ -180,8 +180,19 @@ func (t *ReferenceTable) ReadPart(part int) ([]byte, error) {
 	return data, t.readRecords(data, first)
 }
 
-// SaveReferences stores the table that write produces.
-func SaveReferences(directory string, write func(io.Writer) error) error {
+// SaveReferences stores the table that write produces. It fails if genesis has the hash of another one, and the caller must
+// then discard directory.
+func SaveReferences(genesis *wire.Genesis, directory string, write func(io.Writer) error) error {
+	return writeReferencesFile(directory, func(file io.Writer) error {
+		hash := sha256.New()
+		if err := write(io.MultiWriter(file, hash)); err != nil {
+			return err
+		}
+		return CheckReferencesHash(hash.Sum(nil), genesis.GetReferencesHash())
+	})
+}
+
+func writeReferencesFile(directory string, write func(io.Writer) error) error {
 	return disk.WriteFile(vfs.Default, filepath.Join(directory, BalancesDirectory, referencesFile), write)
 }
 

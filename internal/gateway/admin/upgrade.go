@@ -44,6 +44,11 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 				return err
 			}
 		}
+		if chain.GetActiveVersion(config) < version.V6 && target >= version.V6 {
+			if err := commitReferencesHash(config, processes); err != nil {
+				return err
+			}
+		}
 		config.ActiveVersion = target
 		return nil
 	})

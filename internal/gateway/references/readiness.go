@@ -30,6 +30,9 @@ func (d *Directory) CheckAnswerable(ctx context.Context, texts []string) error {
 	} else if needsImport {
 		return errNeedsImport
 	}
+	if err := d.confirmTableHash(ctx); err != nil {
+		return err
+	}
 	// An upgrade reaches version 5 only with the marker. A restore of an earlier backup starts in it without.
 	if chain.GetActiveVersion(d.ledger.Chain.View().Config) < version.V5 || !slices.ContainsFunc(texts, reference.MayHaveOtherForms) {
 		return nil
@@ -47,6 +50,15 @@ func (d *Directory) CheckAnswerable(ctx context.Context, texts []string) error {
 		}
 	}
 	return nil
+}
+
+// confirmTableHash lets the node learn the configuration's hash of its table, which a view from before cluster version 6 lacks.
+func (d *Directory) confirmTableHash(ctx context.Context) error {
+	if d.ledger.Imported == nil || len(d.ledger.Node.Genesis().GetReferencesHash()) > 0 || chain.GetActiveVersion(d.ledger.Chain.View().Config) >= version.V6 {
+		return nil
+	}
+	_, err := d.ledger.ReadCurrentHeight(ctx)
+	return err
 }
 
 // FindUpgradeObstacle returns what the operator must do before cluster version 5, or "".

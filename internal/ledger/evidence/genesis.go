@@ -10,7 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// EncodeGenesis encodes the fields that the chain ID covers, and ReferencesHash. It leaves out Config, which has the tokens.
+// EncodeGenesis encodes the fields that the chain ID covers. It leaves out Config, which has the tokens.
 // The result has the salt key: it is for auditors and backups, never for Evidence.
 func EncodeGenesis(genesis *wire.Genesis) ([]byte, error) {
 	covered := proto.CloneOf(genesis)

@@ -14,7 +14,7 @@ import (
 const FormatVersion = 1
 
 // ComputeChainID hashes every field of genesis except Config, so a cluster that is restored on other
-// machines keeps its chain ID, and except ReferencesHash, so clients of earlier releases compute the same one.
+// machines keeps its chain ID.
 func ComputeChainID(genesis *wire.Genesis) block.Hash {
 	return HashGenesisCommitment(EncodeGenesisCommitment(genesis))
 }
@@ -29,6 +29,9 @@ func EncodeGenesisCommitment(genesis *wire.Genesis) []byte {
 	for _, shard := range genesis.GetShards() {
 		private = appendUvarints(private, shard.GetAccountCount(), shard.GetTotalMoney(), uint64(len(shard.GetStateRoot())))
 		roots = append(roots, shard.GetStateRoot()...)
+	}
+	if hash := genesis.GetReferencesHash(); len(hash) > 0 {
+		private = codec.AppendString(private, hash)
 	}
 	privateHash := sha256.Sum256(private)
 	return append(roots, privateHash[:]...)

@@ -73,7 +73,7 @@ func (Presence) EnumDescriptor() ([]byte, []int) {
 	return file_chain_proto_rawDescGZIP(), []int{0}
 }
 
-// Genesis is the state of a chain at height 0. All fields but config and references_hash determine the chain ID.
+// Genesis is the state of a chain at height 0. All fields but config determine the chain ID.
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -323,8 +323,10 @@ type Config struct {
 	BlockLosses []*BlockLoss `protobuf:"bytes,180,rep,name=block_losses,json=blockLosses,proto3" json:"block_losses,omitempty"`
 	// The shards that accept no payment, because the operator has not reopened them since a loss.
 	SuspendedShards []uint32 `protobuf:"varint,181,rep,packed,name=suspended_shards,json=suspendedShards,proto3" json:"suspended_shards,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Genesis.references_hash for a genesis without one, if a node had the table. Set only from cluster version 6 on.
+	ReferencesHash []byte `protobuf:"bytes,190,opt,name=references_hash,json=referencesHash,proto3" json:"references_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -605,6 +607,13 @@ func (x *Config) GetBlockLosses() []*BlockLoss {
 func (x *Config) GetSuspendedShards() []uint32 {
 	if x != nil {
 		return x.SuspendedShards
+	}
+	return nil
+}
+
+func (x *Config) GetReferencesHash() []byte {
+	if x != nil {
+		return x.ReferencesHash
 	}
 	return nil
 }
@@ -2090,7 +2099,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd2\x0f\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xfc\x0f\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -2131,7 +2140,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x18dead_node_timeout_micros\x18\x8c\x01 \x01(\x04H\x00R\x15deadNodeTimeoutMicros\x88\x01\x01\x12>\n" +
 	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x12;\n" +
 	"\fblock_losses\x18\xb4\x01 \x03(\v2\x17.pollard.wire.BlockLossR\vblockLosses\x12*\n" +
-	"\x10suspended_shards\x18\xb5\x01 \x03(\rR\x0fsuspendedShards\x1aC\n" +
+	"\x10suspended_shards\x18\xb5\x01 \x03(\rR\x0fsuspendedShards\x12(\n" +
+	"\x0freferences_hash\x18\xbe\x01 \x01(\fR\x0ereferencesHash\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1b\n" +

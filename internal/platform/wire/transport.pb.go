@@ -253,9 +253,13 @@ type HostReport struct {
 	// The validity period of the certificate on the API port. Set only from cluster version 4 on.
 	ApiCertificateLifetimeSeconds int64 `protobuf:"varint,4,opt,name=api_certificate_lifetime_seconds,json=apiCertificateLifetimeSeconds,proto3" json:"api_certificate_lifetime_seconds,omitempty"`
 	// The operation for which the disk of the data directory counts as hung, or empty. Earlier releases ignore it.
-	DiskHang      string `protobuf:"bytes,5,opt,name=disk_hang,json=diskHang,proto3" json:"disk_hang,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskHang string `protobuf:"bytes,5,opt,name=disk_hang,json=diskHang,proto3" json:"disk_hang,omitempty"`
+	// The hash of a node's table of imported references, unless the genesis covers that. Earlier releases ignore it.
+	ReferencesHash []byte `protobuf:"bytes,30,opt,name=references_hash,json=referencesHash,proto3" json:"references_hash,omitempty"`
+	// The node has such a table, but has not yet read all of it.
+	IsHashingReferences bool `protobuf:"varint,31,opt,name=is_hashing_references,json=isHashingReferences,proto3" json:"is_hashing_references,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -321,6 +325,20 @@ func (x *HostReport) GetDiskHang() string {
 		return x.DiskHang
 	}
 	return ""
+}
+
+func (x *HostReport) GetReferencesHash() []byte {
+	if x != nil {
+		return x.ReferencesHash
+	}
+	return nil
+}
+
+func (x *HostReport) GetIsHashingReferences() bool {
+	if x != nil {
+		return x.IsHashingReferences
+	}
+	return false
 }
 
 // PeerExited is not sent: the transport delivers it in the name of a peer whose address has begun to refuse
@@ -458,7 +476,7 @@ const file_transport_proto_rawDesc = "" +
 	"\x05hello\x18\x02 \x01(\v2\x13.pollard.wire.HelloR\x05hello\x127\n" +
 	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12,\n" +
 	"\x04host\x18\x04 \x01(\v2\x18.pollard.wire.HostReportR\x04host\x12\x1b\n" +
-	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xd4\x03\n" +
+	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xb1\x04\n" +
 	"\n" +
 	"HostReport\x12d\n" +
 	"\x14certificate_expiries\x18\x01 \x03(\v21.pollard.wire.HostReport.CertificateExpiriesEntryR\x13certificateExpiries\x12H\n" +
@@ -467,7 +485,9 @@ const file_transport_proto_rawDesc = "" +
 	"duplicates\x12)\n" +
 	"\x10credential_error\x18\x03 \x01(\tR\x0fcredentialError\x12G\n" +
 	" api_certificate_lifetime_seconds\x18\x04 \x01(\x03R\x1dapiCertificateLifetimeSeconds\x12\x1b\n" +
-	"\tdisk_hang\x18\x05 \x01(\tR\bdiskHang\x1aF\n" +
+	"\tdisk_hang\x18\x05 \x01(\tR\bdiskHang\x12'\n" +
+	"\x0freferences_hash\x18\x1e \x01(\fR\x0ereferencesHash\x122\n" +
+	"\x15is_hashing_references\x18\x1f \x01(\bR\x13isHashingReferences\x1aF\n" +
 	"\x18CertificateExpiriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +

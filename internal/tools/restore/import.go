@@ -2,12 +2,14 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/pollard-pay/pollard/internal/cluster/firstdata"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 )
 
 // restoreImport writes the opening balances and the table of references to clusterDirectory.
@@ -25,7 +27,7 @@ func (r *restorer) restoreImport(ctx context.Context, clusterDirectory string) e
 	if r.Head == nil {
 		return r.copyReferences(clusterDirectory)
 	}
-	return firstdata.DownloadReferences(ctx, r.Head, clusterDirectory)
+	return firstdata.DownloadReferences(ctx, r.Head, r.genesis, clusterDirectory)
 }
 
 func (r *restorer) readOpeningState(ctx context.Context, shard block.ShardID) (*state.State, error) {
@@ -40,7 +42,7 @@ func (r *restorer) copyReferences(clusterDirectory string) error {
 	if references == nil {
 		return err
 	}
-	return genesis.SaveReferences(clusterDirectory, func(table io.Writer) error {
+	return genesis.SaveReferences(r.genesis, clusterDirectory, func(table io.Writer) error {
 		for index := 0; ; index++ {
 			part, err := references.ReadPart(index)
 			if err != nil || len(part) == 0 {
@@ -51,4 +53,27 @@ func (r *restorer) copyReferences(clusterDirectory string) error {
 			}
 		}
 	})
+}
+
+// commitReferences gives the new configuration the hash of the table in clusterDirectory, unless the genesis covers that.
+// It refuses a table that differs from the hash in the old configuration.
+func (r *restorer) commitReferences(clusterDirectory string) error {
+	if r.genesis.GetUniformBalance() != 0 || len(r.genesis.GetReferencesHash()) > 0 {
+		return nil
+	}
+	next, expected := r.genesis.GetConfig(), r.state.Config.GetReferencesHash()
+	next.ReferencesHash = expected
+	references, err := genesis.OpenReferences(r.genesis, clusterDirectory)
+	if references == nil {
+		return err
+	}
+	hash, err := references.ComputeHash()
+	if errors.Is(err, disk.ErrCorrupt) {
+		// The nodes notice such a record too, and the file can be replaced.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	next.ReferencesHash = hash
+	return genesis.CheckReferencesHash(hash, expected)
 }

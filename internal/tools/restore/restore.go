@@ -170,6 +170,9 @@ func (r *restorer) rebuildData(ctx context.Context, clusterDirectory string, may
 	if err != nil {
 		return r.explainGap(err, history)
 	}
+	if err := r.commitReferences(clusterDirectory); err != nil {
+		return err
+	}
 	r.nameUnknownCallers()
 	return r.accountForLaterBlocks(ctx, history, clusterDirectory)
 }
