@@ -246,6 +246,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A reservation of version 3 that was ordered after the upgrade moved a reference](late-reservation-moves-a-reference.md)
 - [A load moved a unique reference to another account](load-moves-a-unique-reference.md)
 - [Without the import's table, any file passed as the account map](load-references-accepts-wrong-map.md)
+- [A writer of the history location could rebind imported references](rebound-references.md)
 - [`load-references` bound rows of a file that was wrong](load-references-checks-first.md)
 - [`load-references` made one reference name two accounts](load-references-with-a-missing-table.md)
 - [`load-references` refused an earlier import with two forms of a reference](load-references-with-two-forms.md)
@@ -286,6 +287,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [The TypeScript SDK dropped getters, and read a foreign Date as 1970](typescript-drops-getters.md)
 - [A node's planned restart ended the caller's Node.js process](typescript-goaway-ends-the-process.md)
 - [One stale metadata response ended the Kafka sink](kafka-stale-metadata.md)
+- [The PostgreSQL sink shows an unknown account above 2^63 − 1 as negative (open)](sink-negative-account.md)
 - [An unanswered creation advised a resend with the nil ID](nil-id-of-a-creation.md)
 - [A statement filter that is not UTF-8 looked like an outage](statement-filter-not-utf8.md)
 - [`GetTotals` reported a permanent refusal as a temporary one](too-many-totals.md)
