@@ -30,7 +30,6 @@ func FindRevocationObstacle(view *chain.View, node string, reports []*wire.Repli
 			case report == nil:
 			case report.GetState() != wire.ReplicaReady:
 				return fmt.Sprintf("the replica of shard %d on %s is %s", shard, other, report.GetState())
-			case report.GetConfigVersion() < view.Config.GetVersion(): // Its process may have been replaced since.
 			case block.Number(report.GetNumber()) >= view.Shards[shard].Number:
 				hasCopy = true
 			}

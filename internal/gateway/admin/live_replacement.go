@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -26,11 +27,13 @@ func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Co
 	}
 	// The view stays the same, so the replicas reach it under load too.
 	view := s.chain.View()
+	currentNodes := s.listCurrentNodes(ctx, view.Config, name)
 	for pollCount := 1; ; pollCount++ {
 		reports, err := s.collectReports(ctx)
 		if err != nil {
 			return err
 		}
+		reports = slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return !slices.Contains(currentNodes, report.GetNode()) })
 		obstacle := placement.FindRevocationObstacle(view, name, reports)
 		if obstacle == "" || pollCount == 1 && !s.isOldNodeRunning(ctx, request) {
 			break
@@ -42,6 +45,20 @@ func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Co
 	}
 	*checkedNodes = nodes
 	return ctx.Err()
+}
+
+// listCurrentNodes returns the nodes other than excluded whose registered process answers. A replaced one still answers under its name for a second.
+func (s *Service) listCurrentNodes(ctx context.Context, config *wire.Config, excluded string) (names []string) {
+	for _, node := range config.GetNodes() {
+		if node.GetName() != excluded {
+			names = append(names, node.GetName())
+		}
+	}
+	processes := s.node.SurveyProcesses(ctx, names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		hello, registeredID := processes[name].Hello, chain.FindNode(config, name).GetEnrollmentId()
+		return hello == nil || registeredID != "" && hello.GetEnrollmentId() != registeredID
+	})
 }
 
 // describeNodeProcesses returns a text that changes if a node is added, removed or replaced.

@@ -13,6 +13,16 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// listRunningNodes returns the answers of a model's three nodes, of which node-1 has address.
+func listRunningNodes(m *model, address string) map[string]discovery.Process {
+	processes := map[string]discovery.Process{}
+	for _, node := range m.view.Config.GetNodes() {
+		processes[node.GetName()] = discovery.Process{Hello: &wire.Hello{EnrollmentId: node.GetEnrollmentId()}}
+	}
+	processes["node-1"].Hello.AdvertiseAddress = address
+	return processes
+}
+
 func TestRunningNodeIsNotRevokedWhileItHasTheOnlyCopy(t *testing.T) {
 	for _, test := range []struct {
 		// answeringAddress is that of the process that answers as node-1, if any.
@@ -26,7 +36,7 @@ func TestRunningNodeIsNotRevokedWhileItHasTheOnlyCopy(t *testing.T) {
 		}
 		m.isDead["node-2"], m.isDead["node-3"] = test.areOthersDead, test.areOthersDead
 		if test.answeringAddress != "" {
-			m.processes = map[string]discovery.Process{"node-1": {Hello: &wire.Hello{AdvertiseAddress: test.answeringAddress}}}
+			m.processes = listRunningNodes(m, test.answeringAddress)
 		}
 		request := &pollardv1.RegisterProcessRequest{
 			Role: "node", Name: "node-1", Address: "new:1", Endpoint: "https://new:2", Replace: true, EnrollmentId: pki.GenerateEnrollmentID(),
@@ -44,11 +54,12 @@ func TestConcurrentReplacementInvalidatesTheCheckOfARunningNode(t *testing.T) {
 	for range 100 {
 		m.advanceTime()
 	}
-	m.processes = map[string]discovery.Process{"node-1": {Hello: &wire.Hello{AdvertiseAddress: "host:1"}}}
+	m.processes = listRunningNodes(m, "host:1")
 	request, checkedNodes := &pollardv1.RegisterProcessRequest{Name: "node-1", Address: "new:1", Replace: true}, ""
 	requireNoError(t, service.checkOldNodeIsDispensable(t.Context(), m.view.Config, request, &checkedNodes))
+	// The replaced processes still report ready replicas.
 	for _, name := range []string{"node-2", "node-3"} {
-		chain.FindNode(m.view.Config, name).Address, m.isDead[name] = name+":2", true
+		chain.FindNode(m.view.Config, name).EnrollmentId = pki.GenerateEnrollmentID()
 	}
 	if err := service.checkOldNodeIsDispensable(t.Context(), m.view.Config, request, &checkedNodes); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("the attempt after the other replicas' replacement returns %v, expected unavailable", err)
