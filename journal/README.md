@@ -233,6 +233,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [On one stream, a later batch overtook its payer's group across shards](stream-batch-overtakes-group.md)
 - [A diverted capture made its shard drop blocks](diverted-capture-halts-its-shard.md)
 - [A capped wallet's payment overtook the top-up before it in its batch](payment-overtakes-its-top-up.md)
+- [The resend of a long batch of dependent groups never gets its outcomes](resend-repeats-finished-rounds.md)
 
 ### Imports and unique references
 

@@ -19,6 +19,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -83,7 +84,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		response.LostRanges = convert.BuildLostRanges(history)
 		return nil
 	})
-	if err == nil && currentLocation != "" && currentLocation != target {
+	if err == nil && currentLocation != "" && currentLocation != target && chain.GetActiveVersion(view.Config) >= version.V6 {
 		recorded := location.Move{Generation: view.Generation(), ConfigVersion: changed.GetConfigVersion(), Target: target}
 		if err := s.recordMove(ctx, currentLocation, view.ChainID, recorded); err != nil {
 			s.Admin.logger.Warn("the former history location has no record of the move", "location", currentLocation, "error", err)

@@ -15,9 +15,10 @@
 //     as it was submitted.
 //   - The configuration has the ended UTC offsets, and a token has the rate limits of its creators. A token without
 //     payers needs all_payers.
-//   - The activation records the hash of an earlier import's references in the configuration.
 //   - A forced recovery records how many heights of the old generation it could not confirm.
-//   - The genesis of a new import has the hash of its table of references.
+//   - The genesis of a new import has the hash of its table of references. For an earlier import, the activation records
+//     that hash in the configuration.
+//   - A former history location gets a record of the move.
 //
 // # What cluster version 5 changes
 //
