@@ -12,8 +12,8 @@ Refusing every running node was rejected, since that works today and is safe wit
 
 An independent test then ran three replacements at once, and revoked all three replicas in 4 of 8 clusters. Each call had passed its check, and did not repeat it after it had lost the compare-and-swap.
 The result of a check now holds only for the nodes that it saw. That passed its unit test, and the finder's script still lost the payment: a revoked node is sent messages for another second, so that it learns of its removal,
-and reports a ready replica meanwhile. It even reports the configuration that has revoked it, so requiring the current version did not help. A report now counts only if its node has first answered with its registered enrollment ID,
-which takes another second if a node is silent.
+and reports a ready replica meanwhile. It even reports the configuration that has revoked it, so requiring the current version did not help. A report now counts only if its node has first answered from its registered address,
+which takes another second if a node is silent. Comparing enrollment IDs refused every replacement in that script: a running node adopts the certificate that `issue --replace` writes into its directory.
 
 **Cost.** One poll of the replicas for each replacement of a node, which takes 0.5 s if a node is silent.
 

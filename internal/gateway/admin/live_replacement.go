@@ -47,7 +47,7 @@ func (s *Service) checkOldNodeIsDispensable(ctx context.Context, config *wire.Co
 	return ctx.Err()
 }
 
-// listCurrentNodes returns the nodes other than excluded whose registered process answers. A replaced one still answers under its name for a second.
+// listCurrentNodes returns the nodes other than excluded that answer from their registered address. A replaced one still answers under its name for a second.
 func (s *Service) listCurrentNodes(ctx context.Context, config *wire.Config, excluded string) (names []string) {
 	for _, node := range config.GetNodes() {
 		if node.GetName() != excluded {
@@ -56,8 +56,7 @@ func (s *Service) listCurrentNodes(ctx context.Context, config *wire.Config, exc
 	}
 	processes := s.node.SurveyProcesses(ctx, names)
 	return slices.DeleteFunc(names, func(name string) bool {
-		hello, registeredID := processes[name].Hello, chain.FindNode(config, name).GetEnrollmentId()
-		return hello == nil || registeredID != "" && hello.GetEnrollmentId() != registeredID
+		return processes[name].Hello.GetAdvertiseAddress() != chain.FindNode(config, name).GetAddress()
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 func listRunningNodes(m *model, address string) map[string]discovery.Process {
 	processes := map[string]discovery.Process{}
 	for _, node := range m.view.Config.GetNodes() {
-		processes[node.GetName()] = discovery.Process{Hello: &wire.Hello{EnrollmentId: node.GetEnrollmentId()}}
+		processes[node.GetName()] = discovery.Process{Hello: &wire.Hello{AdvertiseAddress: node.GetAddress()}}
 	}
 	processes["node-1"].Hello.AdvertiseAddress = address
 	return processes
@@ -59,7 +59,7 @@ func TestConcurrentReplacementInvalidatesTheCheckOfARunningNode(t *testing.T) {
 	requireNoError(t, service.checkOldNodeIsDispensable(t.Context(), m.view.Config, request, &checkedNodes))
 	// The replaced processes still report ready replicas.
 	for _, name := range []string{"node-2", "node-3"} {
-		chain.FindNode(m.view.Config, name).EnrollmentId = pki.GenerateEnrollmentID()
+		chain.FindNode(m.view.Config, name).Address = name + ":2"
 	}
 	if err := service.checkOldNodeIsDispensable(t.Context(), m.view.Config, request, &checkedNodes); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("the attempt after the other replicas' replacement returns %v, expected unavailable", err)
