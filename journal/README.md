@@ -595,3 +595,4 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [The history checker missed overtaking requests and early escrows](checker-misses-order-and-escrows.md)
 - [A lookup on a sealed cluster stayed unknown, and the checker excused too much](sealed-lookup-stays-unknown.md)
 - [A cold read timed out on the host's clock inside the simulation](cold-read-uses-the-hosts-clock.md)
+- [A test deadlocked its own TCP connection](test-shrinks-its-tcp-window.md)

@@ -2,15 +2,26 @@ package callserver
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
 )
+
+// smallBufferDialer sets the receive buffer before the handshake. A later change shrinks the advertised window, after which the
+// kernel can discard the server's window updates, and the client's writes stall.
+var smallBufferDialer = &net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096)
+	})
+	return errors.Join(controlErr, err)
+}}
 
 // listBufferFillers returns inputs that fill the buffers of a connection whose peer reads nothing.
 func listBufferFillers() map[string][]byte {
@@ -68,8 +79,7 @@ func TestAnonymousConnectionsTogetherTakeBoundedMemory(t *testing.T) {
 
 func TestAnonymousPeerThatReadsNothingCannotFillTheKernelsBuffer(t *testing.T) {
 	server := newTestOwner().start(t, withOtherTimeoutsLong(Options{LoopCount: 1}))
-	c := server.dial(t)
-	requireNoError(t, c.Conn.(*net.TCPConn).SetReadBuffer(4096))
+	c := server.dialWith(t, smallBufferDialer)
 	go func() { _, _ = c.Write(listBufferFillers()["pings"]) }() // The server stops reading.
 	// All answers would fit into the default buffer of the server's socket.
 	waitUntil(t, "the answers wait in the loop", func() bool {

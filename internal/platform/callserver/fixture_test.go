@@ -259,7 +259,12 @@ type rawConnection struct {
 
 func (s *testServer) dial(t testing.TB) *rawConnection {
 	t.Helper()
-	socket, err := net.Dial("tcp", s.address)
+	return s.dialWith(t, new(net.Dialer))
+}
+
+func (s *testServer) dialWith(t testing.TB, dialer *net.Dialer) *rawConnection {
+	t.Helper()
+	socket, err := dialer.Dial("tcp", s.address)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))

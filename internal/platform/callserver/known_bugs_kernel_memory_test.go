@@ -2,7 +2,6 @@ package callserver
 
 import (
 	"fmt"
-	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -12,8 +11,7 @@ import (
 
 func TestKnownBugAuthenticatedPeerThatReadsNothingCannotFillTheKernelsBuffer(t *testing.T) {
 	server := newTestOwner().start(t, withOtherTimeoutsLong(Options{LoopCount: 1}))
-	peer, loop := server.dial(t), server.loops[0]
-	requireNoError(t, peer.Conn.(*net.TCPConn).SetReadBuffer(4096))
+	peer, loop := server.dialWith(t, smallBufferDialer), server.loops[0]
 	_, err := peer.Write([]byte("GET /large HTTP/1.1\r\nAuthorization: a\r\n\r\n"))
 	requireNoError(t, err)
 	var kernelBytes int
