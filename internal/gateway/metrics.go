@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pollard-pay/pollard/internal/platform/latency"
 )
 
 type metrics struct {
@@ -15,7 +17,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 	return &metrics{
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "pollard_api_call_duration_seconds", Help: "Duration of unary calls.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
+			Buckets: latency.ListBuckets(),
 		}, []string{"method"}),
 		relayed: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pollard_api_relayed_calls_total", Help: "Calls that this node passed to a peer because it is slow.",

@@ -3,6 +3,8 @@ package prover
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pollard-pay/pollard/internal/platform/latency"
 )
 
 // MetricFactory registers metrics whose names share a prefix.
@@ -35,7 +37,7 @@ func (f MetricFactory) NewCounters(name, help, label string, values ...string) *
 	return counters
 }
 
-// NewHistogram registers a histogram of 16 exponential buckets.
-func (f MetricFactory) NewHistogram(name, help string, start, factor float64) prometheus.Histogram {
-	return f.factory.NewHistogram(prometheus.HistogramOpts{Name: f.prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(start, factor, 16)})
+// NewHistogram registers a histogram of durations in seconds.
+func (f MetricFactory) NewHistogram(name, help string) prometheus.Histogram {
+	return f.factory.NewHistogram(prometheus.HistogramOpts{Name: f.prefix + name, Help: help, Buckets: latency.ListBuckets()})
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pollard-pay/pollard/internal/platform/latency"
 )
 
 type metrics struct {
@@ -12,7 +14,7 @@ type metrics struct {
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
-	factory, buckets := promauto.With(registerer), prometheus.ExponentialBuckets(0.00025, 2, 14)
+	factory, buckets := promauto.With(registerer), latency.ListBuckets()
 	return metrics{
 		height: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "pollard_follower_height", Help: "Newest global height that the node has received.",

@@ -3,6 +3,8 @@ package orderer
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pollard-pay/pollard/internal/platform/latency"
 )
 
 func setFlag(gauge prometheus.Gauge, isSet bool) {
@@ -29,7 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15)})
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: latency.ListBuckets()})
 	}
 	return &metrics{
 		height:            newGauge("pollard_orderer_height", "Newest global height that the orderer has applied."),

@@ -26,7 +26,7 @@ func newDispatcherMetrics(registerer prometheus.Registerer) dispatcherMetrics {
 		reachableProvers: factory.NewGauge("reachable_provers", "Provers that answer with their registered key."),
 		slowProvers:      factory.NewGauge("slow_provers", "Reachable provers that are avoided for their speed."),
 		requiredWorkers:  factory.NewGauge("required_workers", "Workers that one proof for each of this node's blocks would keep busy, averaged over about 10 s."),
-		waitSeconds:      factory.NewHistogram("wait_seconds", "Time from a run's first seal to its verified proof, less the proof time.", 0.0005, 2),
-		proofSeconds:     factory.NewHistogram("proof_seconds", "Proof time as the prover measured it.", 0.18, 1.25),
+		waitSeconds:      factory.NewHistogram("wait_seconds", "Time from a run's first seal to its verified proof, less the proof time."),
+		proofSeconds:     factory.NewHistogram("proof_seconds", "Proof time as the prover measured it."),
 	}
 }

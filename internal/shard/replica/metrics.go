@@ -10,6 +10,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/latency"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -67,7 +68,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		stageSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "pollard_shard_stage_seconds",
 			Help:    "Time of a block in each stage: fill, replicate, prove (concurrent with replicate), order, and their total.",
-			Buckets: prometheus.ExponentialBucketsRange(0.0005, 30, 50),
+			Buckets: latency.ListBuckets(),
 		}, []string{"stage"}),
 		finalOperations: newCounter("final_operations_total", "Operations in the ordered blocks that this node sealed or adopted."),
 		payments:        newCounter("payments_total", "Successful transfers, splits, captures and refunds among the final operations."),

@@ -1,17 +1,15 @@
 package dispatcher
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // On busy machines, the median proof takes almost twice the configured time.
-func TestKnownBugProofHistogramCoversSlowProofs(t *testing.T) {
+func TestProofHistogramCoversSlowProofs(t *testing.T) {
 	registry, duration := prometheus.NewRegistry(), 2*proof.MaxProofTime
 	newDispatcherMetrics(registry).proofSeconds.Observe(duration.Seconds())
 	families, err := registry.Gather()
@@ -22,9 +20,10 @@ func TestKnownBugProofHistogramCoversSlowProofs(t *testing.T) {
 		if family.GetName() == "pollard_dispatcher_proof_seconds" {
 			buckets := family.GetMetric()[0].GetHistogram().GetBucket()
 			if last := buckets[len(buckets)-1]; last.GetCumulativeCount() == 0 {
-				err = fmt.Errorf("a proof of %s is above the last bucket, which ends at %.1f s", duration, last.GetUpperBound())
+				t.Errorf("a proof of %s is above the last bucket, which ends at %.1f s", duration, last.GetUpperBound())
 			}
+			return
 		}
 	}
-	knownbug.ExpectFailure(t, "above the last bucket", err)
+	t.Error("pollard_dispatcher_proof_seconds is not registered")
 }
