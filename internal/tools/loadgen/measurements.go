@@ -49,7 +49,7 @@ func (c *Counts) add(other *Counts) {
 }
 
 // Measurements are the raw results of one or more generators. Offsets count from StartedAt. All but
-// Timeline and the checks leave out the transfers of the warm-up.
+// Timeline, the failed reads and attempts, and the checks leave out the warm-up.
 type Measurements struct {
 	Version          int
 	ChainID          string
@@ -76,6 +76,7 @@ type Measurements struct {
 	ScheduleLag, ProofTime            histogram
 	FailedReadCount, ProvenBlockCount int64
 	ProofIterationSum                 int64
+	ReadFailures, FailedAttempts      causeCounts
 
 	WrongCount, CheckedAccountCount int64
 	WrongExamples                   []string
@@ -116,6 +117,8 @@ func (m *Measurements) Merge(other *Measurements) error {
 	m.CrossShardCount += other.CrossShardCount
 	m.CallCount += other.CallCount
 	m.FailedReadCount += other.FailedReadCount
+	m.ReadFailures.merge(other.ReadFailures)
+	m.FailedAttempts.merge(other.FailedAttempts)
 	m.ProvenBlockCount += other.ProvenBlockCount
 	m.ProofIterationSum += other.ProofIterationSum
 	m.WrongCount += other.WrongCount
@@ -190,11 +193,11 @@ func DecodeMeasurements(source io.Reader) (*Measurements, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Measurements{}
+	m := &Measurements{ReadFailures: causeCounts{}, FailedAttempts: causeCounts{}}
 	if err := json.Unmarshal(text, m); err != nil {
 		return nil, err
 	}
-	if m.Version != measurementsVersion || m.RefusalReasons == nil {
+	if m.Version != measurementsVersion || m.RefusalReasons == nil || m.ReadFailures == nil || m.FailedAttempts == nil {
 		return nil, fmt.Errorf("format version %d is unknown, expected %d", m.Version, measurementsVersion)
 	}
 	if m.FinalKinds == nil {

@@ -108,7 +108,7 @@ func (r *reader) drawReads(offsets []time.Duration, callSize int, prepare func(*
 // reserveCall runs under the recorder's mutex. If it returns true, recordAnswers must follow.
 func (r *reader) reserveCall(readCount int) bool {
 	if r.openCallCount >= maxOpenReadCalls {
-		r.recorder.FailedReadCount += int64(readCount)
+		r.recorder.recordFailedReads(causeTooManyReads, readCount)
 		return false
 	}
 	r.openCallCount++
@@ -161,6 +161,10 @@ func (r *reader) readReceipts(reads []read) {
 // recordAnswers calls checkAnswer for each read under the recorder's mutex. It returns false if the read
 // got no answer.
 func (r *reader) recordAnswers(err error, reads []read, latency *histogram, checkAnswer func(index int) bool) {
+	cause := causeUnknownReceipt
+	if err != nil {
+		cause = describeCause(err)
+	}
 	now := r.recorder.lock()
 	defer r.recorder.mutex.Unlock()
 	defer r.calls.Done()
@@ -168,7 +172,7 @@ func (r *reader) recordAnswers(err error, reads []read, latency *histogram, chec
 	for index := range reads {
 		isMeasured, elapsed := reads[index].offset >= r.recorder.Warmup, now-reads[index].offset
 		if err != nil || !checkAnswer(index) {
-			r.recorder.FailedReadCount++
+			r.recorder.recordFailedReads(cause, 1)
 		} else if isMeasured {
 			latency.record(elapsed)
 		}

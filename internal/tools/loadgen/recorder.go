@@ -154,6 +154,18 @@ func (r *recorder) recordSubmission(b *batch) bool {
 	return admitted
 }
 
+func (r *recorder) recordFailedAttempt(cause string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.FailedAttempts.addCause(cause, 1)
+}
+
+// recordFailedReads runs under mutex.
+func (r *recorder) recordFailedReads(cause string, count int) {
+	r.FailedReadCount += int64(count)
+	r.ReadFailures.addCause(cause, int64(count))
+}
+
 func (r *recorder) recordUpdates(b *batch, updates []client.Update) {
 	now := r.lock()
 	defer r.mutex.Unlock()

@@ -53,9 +53,13 @@ type Report struct {
 	BlocksPerProof  float64 `json:"blocks_per_proof"`
 	ProofIterations float64 `json:"proof_iterations"`
 
-	ReadsPerSecond  float64 `json:"reads_per_second"`
-	FailedReadCount int64   `json:"failed_read_count"`
-	// RefusedReadCount counts the failed reads that a node refused. Without RetryRefusals, a refused single read counts as failed.
+	ReadsPerSecond float64 `json:"reads_per_second"`
+	// FailedReadCount includes the warm-up, and ReadFailures divides it by cause.
+	FailedReadCount int64       `json:"failed_read_count"`
+	ReadFailures    causeCounts `json:"read_failures"`
+	// FailedAttempts counts the requests of unary calls that ended with an error, also in the warm-up or if a resend then succeeded.
+	FailedAttempts causeCounts `json:"failed_attempts"`
+	// RefusedReadCount counts the reads after the warm-up that failed as refused. Without RetryRefusals, a refused single read counts as failed.
 	RefusedReadCount int64   `json:"refused_read_count"`
 	ReadRefusalP99   float64 `json:"read_refusal_p99_ms"`
 	BalanceReadP50   float64 `json:"balance_read_p50_ms"`
@@ -106,6 +110,7 @@ func (m *Measurements) CreateReport() (*Report, error) {
 		FinalPerSecond:   divide(float64(m.WindowFinalCount), seconds),
 		RefusalReasons:   m.RefusalReasons, FinalKinds: m.FinalKinds, WrongCount: m.WrongCount, WrongExamples: m.WrongExamples,
 		CheckedAccountCount: m.CheckedAccountCount, FailedReadCount: m.FailedReadCount,
+		ReadFailures: m.ReadFailures, FailedAttempts: m.FailedAttempts,
 		CrossShardShare:  divide(float64(m.CrossShardCount), float64(m.Offered)),
 		TransfersPerCall: divide(float64(m.Offered), float64(m.CallCount)),
 
@@ -200,11 +205,17 @@ func (r *Report) String() string {
 		printLine("reads", "%.0f/s, balance p99 %.1f ms, receipt p99 %.1f ms, %d failed",
 			r.ReadsPerSecond, r.BalanceReadP99, r.ReceiptReadP99, r.FailedReadCount)
 	}
+	for _, line := range r.ReadFailures.formatLines() {
+		printLine("failed", "%s", line)
+	}
+	for _, line := range r.FailedAttempts.formatLines() {
+		printLine("attempts", "%s", line)
+	}
 	if r.StatementsPerSecond > 0 {
 		printLine("statements", "%.0f/s of %.1f entries, p50 %.1f ms, p99 %.1f ms", r.StatementsPerSecond, r.EntriesPerStatement, r.StatementP50, r.StatementP99)
 	}
 	if r.RefusedReadCount > 0 {
-		printLine("shed", "%d of the failed reads were refused, at p99 %.1f ms", r.RefusedReadCount, r.ReadRefusalP99)
+		printLine("shed", "%d reads after the warm-up were refused, at p99 %.1f ms", r.RefusedReadCount, r.ReadRefusalP99)
 	}
 	printLine("pauses", "%.0f ms in finality, %.0f ms in one shard's acceptance", r.LongestFinalityPause, r.LongestAcceptancePause)
 	printLine("generator", "%.2f cores, schedule lag p99 %.1f ms", r.GeneratorCores, r.ScheduleLagP99)

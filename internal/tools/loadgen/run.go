@@ -97,6 +97,7 @@ func (r *run) prepareModel(ctx context.Context) error {
 		Version: measurementsVersion, ChainID: routing.ChainId, Partitions: []uint64{r.Partition}, Warmup: r.Warmup,
 		Duration: r.Duration, TimelineInterval: r.TimelineInterval, Interface: r.Interface,
 		RefusalReasons: map[string]int64{}, FinalKinds: map[string]int64{}, Shards: make([]shardMeasurements, len(routing.Shards)),
+		ReadFailures: causeCounts{}, FailedAttempts: causeCounts{},
 	}
 	r.recorder = &recorder{
 		Measurements: results, openWindows: map[int]*histogram{}, lastAcceptances: make([]time.Duration, len(routing.Shards)),
@@ -140,7 +141,7 @@ func (r *run) offerLoad(ctx context.Context) error {
 	defer context.AfterFunc(ctx, r.ledger.Close)()
 	var calls caller = &sdkCaller{ctx: ctx, ledger: r.ledger, options: &r.Options, stop: stop}
 	if r.makesSingleCalls() {
-		single, err := newSingleCaller(&r.Options, stop)
+		single, err := newSingleCaller(&r.Options, r.recorder, stop)
 		if err != nil {
 			return err
 		}

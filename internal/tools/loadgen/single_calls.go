@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"maps"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,14 +19,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/tools/loadgen/callclient"
+	"github.com/pollard-pay/pollard/internal/tools/loadgen/timerbatch"
 )
 
 const (
 	typicalRequestBytes = 128
 	// indirectAttemptTimeout bounds an attempt on a node that forwards it, since its probes do not show whether it reaches the leader.
 	indirectAttemptTimeout = 10 * time.Second
-	// Delayed resends are due at multiples of resendInterval, so that they share writes.
-	resendInterval = 5 * time.Millisecond
 	// connectDelay lets the pool probe every node before the load starts.
 	connectDelay = 100 * time.Millisecond
 )
@@ -37,6 +37,8 @@ type singleCaller struct {
 	pool     *nodepool.Pool
 	encoding codec.Codec
 	stop     context.CancelCauseFunc
+	resends  *timerbatch.Group
+	recorder *recorder
 
 	clientOptions callclient.Options
 	// table belongs to the pool's newest routes that a call has seen. mutex guards its replacement, and clients.
@@ -53,9 +55,10 @@ type clientTable struct {
 }
 
 // newSingleCaller returns once its connections are open. The caller closes the pool.
-func newSingleCaller(options *Options, stop context.CancelCauseFunc) (*singleCaller, error) {
+func newSingleCaller(options *Options, recorder *recorder, stop context.CancelCauseFunc) (*singleCaller, error) {
 	s := &singleCaller{
-		options: options, encoding: codec.Binary, stop: stop, clients: map[context.Context]*callclient.Client{},
+		options: options, encoding: codec.Binary, stop: stop, resends: timerbatch.NewGroup(), recorder: recorder,
+		clients:       map[context.Context]*callclient.Client{},
 		clientOptions: callclient.Options{Token: options.Config.Token, ConnectionCount: options.getConnectionCount()},
 	}
 	if options.UsesHTTP1 {
@@ -163,6 +166,9 @@ func (c *singleCall) sendAttempt(remaining time.Duration) {
 
 func (c *singleCall) finishAttempt(response []byte, err error) {
 	c.node.AddRequests(-1)
+	if err != nil {
+		c.caller.recorder.recordFailedAttempt(path.Base(c.procedure) + ": " + describeCause(err))
+	}
 	switch {
 	case err == nil || isRefusal(err):
 		c.node.RecordAnswer()
@@ -186,10 +192,7 @@ func (c *singleCall) scheduleResend(delay time.Duration) {
 	deadline := c.startedAt.Add(c.caller.options.Timeout)
 	delay = max(rpc.AddJitter(delay), nodepool.ComputeBackoff(c.resendCount))
 	c.resendCount++
-	if delay > resendInterval {
-		delay = time.Until(time.Now().Add(delay + resendInterval).Truncate(resendInterval))
-	}
-	time.AfterFunc(min(delay, time.Until(deadline)), func() {
+	c.caller.resends.StartTimer(min(delay, time.Until(deadline)), func() {
 		if remaining := time.Until(deadline); remaining > 0 {
 			c.sendAttempt(remaining)
 		} else {

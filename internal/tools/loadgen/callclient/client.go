@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/tools/loadgen/timerbatch"
 )
 
 const (
@@ -54,7 +56,7 @@ type Call struct {
 	Done func(response []byte, err error)
 
 	// Client.mutex guards the next four fields.
-	timer   *time.Timer
+	timer   timerbatch.Timer
 	isEnded bool
 	// carrier is nil while the call is queued.
 	carrier  carrier
@@ -77,6 +79,7 @@ type Client struct {
 	ctx      context.Context
 	endpoint *url.URL
 	options  Options
+	timeouts *timerbatch.Group
 	// firstDials counts the HTTP/2 connections whose first attempt to open has not ended.
 	firstDials sync.WaitGroup
 
@@ -89,7 +92,7 @@ type Client struct {
 
 // New starts to connect in the background. The end of ctx closes the connections and fails every call.
 func New(ctx context.Context, endpoint *url.URL, options Options) *Client {
-	c := &Client{ctx: ctx, endpoint: endpoint, options: options}
+	c := &Client{ctx: ctx, endpoint: endpoint, options: options, timeouts: timerbatch.NewGroup()}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if options.Protocol == ProtocolJSONOverHTTP1 {
@@ -112,7 +115,7 @@ func (c *Client) Send(call *Call) {
 		go call.Done(nil, newUnavailableError(context.Cause(c.ctx)))
 		return
 	}
-	call.timer = time.AfterFunc(call.Timeout, func() { c.expireCall(call) })
+	call.timer = c.timeouts.StartTimer(call.Timeout, func() { c.expireCall(call) })
 	if len(c.queue) > 0 || !c.connections.startCall(call) {
 		c.queue = append(c.queue, call)
 	}
@@ -122,7 +125,7 @@ var errTimeout = connect.NewError(connect.CodeDeadlineExceeded, "the call has ti
 
 func (c *Client) expireCall(call *Call) {
 	c.mutex.Lock()
-	wasOpen := call.markEnded()
+	wasOpen := c.markEnded(call)
 	if wasOpen && call.carrier != nil {
 		call.carrier.cancelCall(call)
 	}
@@ -133,11 +136,11 @@ func (c *Client) expireCall(call *Call) {
 	}
 }
 
-// markEnded runs under Client.mutex. If it returns true, the caller must run Done after unlocking.
-func (c *Call) markEnded() bool {
-	wasOpen := !c.isEnded
-	c.isEnded = true
-	c.timer.Stop()
+// markEnded runs under mutex. If it returns true, the caller must run Done after unlocking.
+func (c *Client) markEnded(call *Call) bool {
+	wasOpen := !call.isEnded
+	call.isEnded = true
+	c.timeouts.StopTimer(call.timer)
 	return wasOpen
 }
 
@@ -166,7 +169,7 @@ func (c *Client) failCalls(calls []*Call, cause error) {
 // endCall returns false, and does nothing, if the call has already ended.
 func (c *Client) endCall(call *Call, response []byte, err error) bool {
 	c.mutex.Lock()
-	wasOpen := call.markEnded()
+	wasOpen := c.markEnded(call)
 	c.mutex.Unlock()
 	if wasOpen {
 		call.Done(response, err)

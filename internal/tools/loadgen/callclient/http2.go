@@ -335,7 +335,7 @@ func (h *http2Connection) completeCall(call *Call) {
 
 func (h *http2Connection) endStream(call *Call, message []byte, err error) {
 	h.client.mutex.Lock()
-	wasOpen := call.markEnded()
+	wasOpen := h.client.markEnded(call)
 	h.removeStream(call.streamID)
 	h.client.startQueuedCalls()
 	h.client.mutex.Unlock()
