@@ -28,6 +28,8 @@ type Process struct {
 	SyncDelay time.Duration
 	// MaxTaskTime bounds a random time for which each task keeps its loop busy. Raise it for a slow CPU.
 	MaxTaskTime time.Duration
+	// CoreCount, unless 0, is the number of cores that the loops share. By default each loop has its own.
+	CoreCount int
 	// WallOffset is the error of the calendar clock. It may change at any time.
 	WallOffset time.Duration
 	// ClockRate is the speed of the process's clocks and timers, 1 by default. Set it before NewLoop.
@@ -49,6 +51,7 @@ type Process struct {
 	// suspendedTime is what the monotonic clock has missed before suspendedAt, which is nil unless it stands still.
 	suspendedTime time.Duration
 	suspendedAt   *time.Duration
+	cpu           cpuState
 }
 
 // NewProcess returns a running process.
@@ -93,11 +96,16 @@ func (p *Process) Resume() {
 	if p.scheduler.DrawBool(0.5) {
 		maxDelay = time.Millisecond
 	}
+	p.isPaused = false
+	p.releaseDeferred(maxDelay)
+	p.suspendedTime, p.suspendedAt = p.getElapsed()-p.getMonotonicElapsed(), nil
+}
+
+func (p *Process) releaseDeferred(maxDelay time.Duration) {
 	for _, task := range p.deferred {
 		p.AfterFunc(p.scheduler.DrawDuration(0, maxDelay), task)
 	}
-	p.isPaused, p.deferred = false, nil
-	p.suspendedTime, p.suspendedAt = p.getElapsed()-p.getMonotonicElapsed(), nil
+	p.deferred = nil
 }
 
 // AfterFunc runs task in the process but on none of its loops, as a request's goroutine would.
@@ -106,7 +114,7 @@ func (p *Process) AfterFunc(delay time.Duration, task func()) { p.scheduler.sche
 func (p *Process) runTask(task func()) {
 	switch {
 	case p.isStopped:
-	case p.isPaused:
+	case p.isPaused || p.cpu.isStalled:
 		p.deferred = append(p.deferred, task)
 	default:
 		task()
@@ -158,6 +166,9 @@ func (l *loop) RecordWork(count int) {
 
 // runTasks runs the queued tasks. After one that records work, the loop is busy for that long.
 func (l *loop) runTasks() {
+	if len(l.tasks) > 0 && !l.process.waitForCore(l) {
+		return
+	}
 	var busyTime time.Duration
 	for count := len(l.tasks); count > 0 && busyTime == 0 && !l.process.isStopped; count-- {
 		task := l.tasks[0]
@@ -170,6 +181,7 @@ func (l *loop) runTasks() {
 			busyTime += l.process.scheduler.DrawDuration(0, l.process.MaxTaskTime)
 		}
 	}
+	l.process.occupyCore(busyTime)
 	l.work, l.isScheduled = 0, len(l.tasks) > 0 || busyTime > 0
 	if l.isScheduled {
 		l.process.AfterFunc(busyTime+l.process.scheduler.DrawDuration(time.Microsecond, maxWakeupDelay), l.runTasks)
