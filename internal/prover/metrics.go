@@ -37,6 +37,11 @@ func (f MetricFactory) NewCounters(name, help, label string, values ...string) *
 	return counters
 }
 
+// NewHistograms registers a histogram of durations in seconds for each value of label.
+func (f MetricFactory) NewHistograms(name, help, label string) *prometheus.HistogramVec {
+	return f.factory.NewHistogramVec(prometheus.HistogramOpts{Name: f.prefix + name, Help: help, Buckets: latency.ListBuckets()}, []string{label})
+}
+
 // NewHistogram registers a histogram of durations in seconds.
 func (f MetricFactory) NewHistogram(name, help string) prometheus.Histogram {
 	return f.factory.NewHistogram(prometheus.HistogramOpts{Name: f.prefix + name, Help: help, Buckets: latency.ListBuckets()})

@@ -95,7 +95,9 @@ func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) *attempt {
 		confirmed = &attempt{prover: prover}
 		job.attempts = append(job.attempts, confirmed)
 	} else if !confirmed.isDelivered() {
-		prover.link.recordDelivery(d.options.Loop.Now().Sub(confirmed.sendTime))
+		elapsed := d.options.Loop.Now().Sub(confirmed.sendTime)
+		prover.link.recordDelivery(elapsed)
+		d.metrics.deliverySeconds.Observe(elapsed.Seconds())
 	}
 	if !confirmed.isDelivered() || confirmed.isOverdue {
 		confirmed.startTick = d.ticks

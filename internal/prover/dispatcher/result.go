@@ -81,8 +81,10 @@ func (d *Dispatcher) verifyProof(job *job, sender *remoteProver, encoded []byte)
 	var claim proof.Claim
 	var err error
 	job.verifyingCount++
+	startTime := d.options.Loop.Now()
 	d.options.Loop.Go(func() { claim, err = d.options.Verifier.Verify(hashes, encoded) }, func() {
 		job.verifyingCount--
+		d.metrics.verificationSeconds.Observe(d.options.Loop.Now().Sub(startTime).Seconds())
 		if d.findJob(job.record.GetId()) != job {
 			return
 		}
