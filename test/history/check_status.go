@@ -7,14 +7,15 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-// The cap on a shard's unordered blocks in package leader is those of two proof times plus backlogMargin.
+// No shard may have over maxUnorderedBlocks, the bound of P6. While ordering is fast, a shard that fills no blocks stays within those
+// of two proof times plus backlogMargin.
 const (
 	blockInterval = 250 * time.Millisecond
 	backlogMargin = 25
-	// Slow ordering raises the cap, at most to maxDelayedBlocks. A read waits for the same round trip and disk write, and
+	// Slow ordering raises the cap, at most to maxUnorderedBlocks. A read waits for the same round trip and disk write, and
 	// takes over slowReadTime before the cap on age lets a backlog reach the normal cap on blocks.
-	maxDelayedBlocks = 49
-	slowReadTime     = 300 * time.Millisecond
+	maxUnorderedBlocks = 49
+	slowReadTime       = 300 * time.Millisecond
 	// SlowdownMemory is the time after which a node has forgotten slow ordering.
 	SlowdownMemory = 30 * time.Second
 )
@@ -39,16 +40,16 @@ func (c *checker) checkStatuses() {
 		money := status.InTransit
 		for _, shard := range status.Shards {
 			money += shard.TotalMoney - shard.TotalDebt
-			maxUnorderedBlocks := normalCap
+			blockLimit := normalCap
 			if shard.UnorderedBlocks > normalCap && c.hasSlowRead(normalBacklogTimes[shard.Shard]-SlowdownMemory, call.End) {
-				maxUnorderedBlocks = max(normalCap, maxDelayedBlocks)
+				blockLimit = maxUnorderedBlocks
 			}
 			// A node also reports 0 if the shard's leader does not answer.
 			if shard.UnorderedBlocks > 0 && shard.UnorderedBlocks <= normalCap {
 				normalBacklogTimes[shard.Shard] = call.Start
 			}
-			if shard.UnorderedBlocks > maxUnorderedBlocks {
-				c.reportViolation(RuleBacklog, "%v: shard %d has %d unordered blocks, expected at most %d", call, shard.Shard, shard.UnorderedBlocks, maxUnorderedBlocks)
+			if shard.UnorderedBlocks > blockLimit {
+				c.reportViolation(RuleBacklog, "%v: shard %d has %d unordered blocks, expected at most %d", call, shard.Shard, shard.UnorderedBlocks, blockLimit)
 			}
 		}
 		// A node reports height 0 until it has reached the chain.

@@ -99,7 +99,7 @@ type admission struct {
 	// weightLimit is limits.weight or, on a busy shard, what it gets ordered within the cap on age: its wait is then no
 	// longer than a quiet shard's. Free provers and the shard's share of all raise it too. It includes the part that callerShareRatio keeps free.
 	weightLimit int
-	// blockLimit is limits.blockCount, plus the blocks that a busy shard needs for its further weight.
+	// blockLimit is limits.blockCount, plus the blocks that a busy shard needs for its further weight, up to maxUnorderedBlocks.
 	blockLimit int
 	// orderedWeightRate is a moving average of the weight ordered per second.
 	orderedWeightRate int
@@ -124,7 +124,7 @@ func (a *admission) updateLimits() {
 	// Slow links or disks allow older and more blocks, but no more weight.
 	extraAge := min(a.env.StepDelay.GetTimeout(minOrderingTime, orderingSteps), maxOrderingTime) - minOrderingTime
 	a.limits.age += extraAge
-	a.blockLimit = max(a.blockLimit, min(a.blockLimit+int(extraAge/BlockInterval), maxDelayedBlocks))
+	a.blockLimit = min(a.blockLimit+int(extraAge/BlockInterval), maxUnorderedBlocks)
 	if a.recentViews[0] == nil {
 		a.recentViews = [2]*chain.View{a.env.View, a.env.View}
 	} else if a.env.ticks%ticksPerSecond == 0 {

@@ -40,6 +40,6 @@
 //
 // Those are the minimums. They grow with the measured proof time, with the rate at which the shard gets blocks ordered, and
 // with the spare provers, so that neither a step in load nor a failover is refused. The limits on age and blocks also grow
-// on slow machines. See limits.go and backlog.go. The other causes in admission.go concern one operation, such as an
-// invalid one.
+// on slow machines, but a shard never has over 49 unordered blocks. See limits.go and backlog.go. The other causes in
+// admission.go concern one operation, such as an invalid one.
 package leader

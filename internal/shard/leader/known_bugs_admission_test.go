@@ -71,19 +71,3 @@ func TestKnownBugOverspendingBatchIsDecidedWithinTheDefaultDeadline(t *testing.T
 	}
 	knownbug.ExpectFailure(t, "only the first 21 of 40 payments", err)
 }
-
-// The checkers of test/history and test/simulation allow maxDelayedBlocks. Here the ordering pauses while provers are slow and free.
-func TestKnownBugBacklogOfLightBlocksStaysWithinItsBound(t *testing.T) {
-	f := newFixture(t)
-	f.env.View.Config.ProofTimeMicros = uint64(proof.MaxProofTime.Microseconds())
-	f.env.ProofSlowdown, f.env.UnqueuedWorkerCount = 2.5, 64
-	for range 2 * maxDelayedBlocks {
-		f.submit("", f.newTransfers(1, 2, 4)...)
-		f.advance(BlockInterval)
-	}
-	var err error
-	if blockCount := len(f.backlog.blocks); blockCount > maxDelayedBlocks {
-		err = fmt.Errorf("the shard has %d unordered blocks, expected at most %d", blockCount, maxDelayedBlocks)
-	}
-	knownbug.ExpectFailure(t, "unordered blocks, expected at most 49", err)
-}

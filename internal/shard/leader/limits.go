@@ -55,8 +55,8 @@ const (
 	orderingSteps   = 10
 	minOrderingTime = 3 * time.Second
 	maxOrderingTime = 30 * time.Second
-	// maxDelayedBlocks limits how far that time raises the cap on blocks: to the cap at the longest proof time.
-	maxDelayedBlocks = 49
+	// maxUnorderedBlocks is the bound of P6 in docs/guarantees.md, which nothing raises. It equals the cap at the longest proof time.
+	maxUnorderedBlocks = 49
 	// callerShareRatio lets a caller hold this many times the backlog's free weight, so one caller never fills it.
 	callerShareRatio = 8
 )

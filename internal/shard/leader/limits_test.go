@@ -23,3 +23,38 @@ func TestBacklogLimitsCoverSlowProofsAndStayBounded(t *testing.T) {
 		}
 	}
 }
+
+// The ordering pauses while provers are slow and free.
+func TestBacklogOfLightBlocksStaysWithinItsBound(t *testing.T) {
+	f := newFixture(t)
+	f.env.View.Config.ProofTimeMicros = uint64(proof.MaxProofTime.Microseconds())
+	f.env.ProofSlowdown, f.env.UnqueuedWorkerCount = 2.5, 64
+	for range 2 * maxUnorderedBlocks {
+		f.submit("", f.newTransfers(1, 2, 4)...)
+		f.advance(BlockInterval)
+	}
+	if blockCount := len(f.backlog.blocks); blockCount != 49 {
+		t.Errorf("the shard has %d unordered blocks, expected the documented bound of 49", blockCount)
+	}
+}
+
+func TestBusyShardHasTheSameBound(t *testing.T) {
+	f := newFixture(t)
+	f.admission.recordOrderedWeight(maxScaledWeight)
+	f.advance(TickInterval)
+	if f.admission.blockLimit != maxUnorderedBlocks {
+		t.Errorf("the shard may have %d unordered blocks, expected %d", f.admission.blockLimit, maxUnorderedBlocks)
+	}
+}
+
+func TestQuietShardWithShortProofsHasALowerCapOnBlocks(t *testing.T) {
+	f := newFixture(t)
+	f.env.View.Config.ProofTimeMicros, f.env.UnqueuedWorkerCount, f.env.WorkerShare = uint64(proof.MinProofTime.Microseconds()), 64, 64
+	for range maxUnorderedBlocks {
+		f.submit("", f.newTransfers(1, 2, 4)...)
+		f.advance(BlockInterval)
+	}
+	if blockCount := len(f.backlog.blocks); blockCount > 26 {
+		t.Errorf("the shard has %d unordered blocks, expected at most 26", blockCount)
+	}
+}
