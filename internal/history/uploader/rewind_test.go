@@ -14,7 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
