@@ -31,7 +31,9 @@ func (n *Node) newUploader() *uploader.Service {
 
 func (n uploadedShards) ReadBodies(shard block.ShardID, height block.Height, bodies *wire.BodiesQuery, timeout time.Duration, done func([][]byte, error)) {
 	request := &wire.ShardQuery{Query: &wire.ShardQuery_Bodies{Bodies: bodies}}
-	n.Query(shard, height, request, query.Options{Timeout: timeout, Caller: uploaderCaller}, func(answer *wire.ShardAnswer, err error) {
+	// The bodies of a step queue on the node's link. An early hedge would repeat them, from another region.
+	options := query.Options{Timeout: timeout, WorkTime: timeout / 4, Caller: uploaderCaller}
+	n.Query(shard, height, request, options, func(answer *wire.ShardAnswer, err error) {
 		done(answer.GetBodies(), err)
 	})
 }

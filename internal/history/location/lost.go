@@ -188,7 +188,7 @@ func (h *Head) StartAfterLoss(ctx context.Context, history LostHistory) (*Head, 
 		First: 1, Last: last.Height, LastTime: last.Timestamp, IsLost: true,
 		End: ChainEnd{Record: base64.StdEncoding.EncodeToString(record), ParentHash: history.ParentHash},
 	}}
-	if next.ChainState, err = h.writeChainState(ctx, history.ChainState); err != nil {
+	if next.ChainState, err = h.writeChainState(ctx, history.ChainState.Height, history.ChainState.Encode()); err != nil {
 		return nil, err
 	}
 	snapshot := &wire.HistorySnapshot{Height: uint64(last.Height), Timestamp: uint64(last.Timestamp), Manifest: GetFirstManifestNumber(generation)}

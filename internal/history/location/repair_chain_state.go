@@ -39,7 +39,7 @@ func (r *Repair) replaceChainState(ctx context.Context) error {
 
 // WriteChainState stores state, reads it back and returns its name.
 func (r *Repair) WriteChainState(ctx context.Context, state *chain.State) (string, error) {
-	name, err := r.writeChainState(ctx, state)
+	name, err := r.writeChainState(ctx, state.Height, state.Encode())
 	if err == nil {
 		_, err = readObject(ctx, r.objects, name)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -63,6 +64,6 @@ func (h *Head) ReadChainState(ctx context.Context, name string) (*chain.State, e
 	return chain.DecodeState(data)
 }
 
-func (h *Head) writeChainState(ctx context.Context, state *chain.State) (string, error) {
-	return writeObject(ctx, h.objects, formatHeightPrefix("chain", uint64(state.Height)), state.Encode())
+func (h *Head) writeChainState(ctx context.Context, height block.Height, encoded []byte) (string, error) {
+	return writeObject(ctx, h.objects, formatHeightPrefix("chain", uint64(height)), encoded)
 }

@@ -1,31 +1,24 @@
 package location
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/parallel"
 	"github.com/pollard-pay/pollard/internal/platform/version"
-)
-
-// The orderers' state is stored again after this many chunks or bytes, which bounds what the next writer replays
-// after a failover: 16 requests, or about 400,000 transfers.
-const (
-	chainStateChunks = 16
-	chainStateBytes  = 16 << 20
 )
 
 const (
 	// chunkBytes is the size from which a writer starts another chunk.
 	chunkBytes          = 4 << 20
-	maxConcurrentWrites = 8
+	maxConcurrentWrites = 16
 )
 
 // Writer extends a location. It replays each block on the orderers' state before it stores it, so a location holds
@@ -40,13 +33,18 @@ type Writer struct {
 	ClusterVersion uint32
 	// WrittenBytes counts the chunks.
 	WrittenBytes int64
+	// WritesStateInBackground lets Commit return before a large chain state is stored, so that a later Commit lists it. That
+	// write ends with the context of the first one.
+	WritesStateInBackground bool
 
 	head  *Head
 	state *chain.State
 	// backfill is nil unless state is above Next.Height, as after a loss. The blocks up to it are checked by their hash chain alone.
 	backfill *chainTip
-	decoder  block.BodyDecoder
-	// These count the chunks after Next.ChainState.
+	decoders [maxDecoderCount]block.BodyDecoder
+	// stateWrite is nil unless a chain state is being written in the background, and then gets the result.
+	stateWrite chan stateWriteResult
+	// These count the chunks after that state, or else after Next.ChainState.
 	newChunkCount, newChunkBytes int
 }
 
@@ -123,25 +121,26 @@ func (w *Writer) getTip() chainTip {
 }
 
 // AppendBlocks stores the blocks that follow Next.Height. It writes several chunks concurrently if they exceed
-// chunkBytes, since one connection to an object store carries only a part of what a node's link does.
+// chunkBytes, since one connection to an object store carries only a part of what a node's link does. It replays
+// each chunk while the earlier ones are being written.
 func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock) error {
-	var chunks []Span
+	chunkBlocks := splitIntoChunks(blocks)
+	chunks := make([]Span, len(chunkBlocks))
+	writes, writeContext := errgroup.WithContext(w.head.anchorWrites(ctx))
+	writes.SetLimit(maxConcurrentWrites)
 	var weight uint64
-	firstHeight := w.getTip().height + 1
-	for remaining := blocks; len(remaining) > 0; {
-		count, first := countChunkBlocks(remaining), w.getTip().height+1
-		chunkWeight, err := w.replayBlocks(remaining[:count])
-		if err != nil {
-			return fmt.Errorf("the cluster's blocks do not continue those in %s: %w", w.head.objects, err)
+	var err error
+	for index, content := range chunkBlocks {
+		first := w.getTip().height + 1
+		chunkWeight, replayErr := w.replayBlocks(content)
+		if replayErr != nil {
+			err = fmt.Errorf("the cluster's blocks do not continue those in %s: %w", w.head.objects, replayErr)
+			break
 		}
-		chunks = append(chunks, Span{First: first, Last: w.getTip().height, LastTime: w.getTip().timestamp})
-		remaining, weight = remaining[count:], weight+chunkWeight
+		chunks[index], weight = Span{First: first, Last: w.getTip().height, LastTime: w.getTip().timestamp}, weight+chunkWeight
+		writes.Go(func() error { return writeChunk(writeContext, w.head.objects, &chunks[index], content) })
 	}
-	err := parallel.ForEach(len(chunks), maxConcurrentWrites, func(index int) error {
-		chunk := &chunks[index]
-		return writeChunk(w.head.anchorWrites(ctx), w.head.objects, chunk, blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
-	})
-	if err != nil {
+	if err := cmp.Or(err, writes.Wait()); err != nil {
 		return err
 	}
 	for _, chunk := range chunks {
@@ -150,12 +149,16 @@ func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock)
 	return w.listChunks(ctx, chunks, weight)
 }
 
-// countChunkBlocks returns the number of blocks, from the first, that make up one chunk.
-func countChunkBlocks(blocks []*pollardv1.RawBlock) (count int) {
-	for size := 0; count < len(blocks) && size < chunkBytes; count++ {
-		size += proto.Size(blocks[count])
+// splitIntoChunks returns the blocks of each chunk.
+func splitIntoChunks(blocks []*pollardv1.RawBlock) (chunks [][]*pollardv1.RawBlock) {
+	for len(blocks) > 0 {
+		count := 0
+		for size := 0; count < len(blocks) && size < chunkBytes; count++ {
+			size += proto.Size(blocks[count])
+		}
+		chunks, blocks = append(chunks, blocks[:count]), blocks[count:]
 	}
-	return count
+	return chunks
 }
 
 // AdoptChunk is AppendBlocks for a chunk that the location has, and that the caller has just read.
@@ -169,9 +172,8 @@ func (w *Writer) AdoptChunk(ctx context.Context, chunk Span, blocks []*pollardv1
 }
 
 func (w *Writer) replayBlocks(blocks []*pollardv1.RawBlock) (weight uint64, _ error) {
-	for _, raw := range blocks {
+	for decoded, err := range decodeForReplay(blocks, len(w.state.Shards), w.decoders[:]) {
 		height := w.getTip().height + 1
-		decoded, err := DecodeBlock(raw, len(w.state.Shards), &w.decoder)
 		if err == nil && w.backfill != nil {
 			err = w.extendBackfill(&decoded.Entry)
 		} else if err == nil {
@@ -210,24 +212,10 @@ func (w *Writer) listChunks(ctx context.Context, chunks []Span, weight uint64) (
 	return nil
 }
 
-// WriteChainState stores the orderers' state at Next.Height, which must not be 0, as Next.ChainState. It does nothing while IsBackfilling.
-func (w *Writer) WriteChainState(ctx context.Context) (err error) {
-	if w.state.Config == nil {
-		return errors.New("the first block of the chain has no configuration")
-	}
-	if w.newChunkCount > 0 && w.backfill == nil {
-		w.Next.ChainState, err = w.head.writeChainState(w.head.anchorWrites(ctx), w.state)
-		w.newChunkCount, w.newChunkBytes = 0, 0
-	}
-	return err
-}
-
 // Commit creates the next manifest. It returns ErrConflict if another writer has done so.
 func (w *Writer) Commit(ctx context.Context) (err error) {
-	if w.newChunkCount >= chainStateChunks || w.newChunkBytes >= chainStateBytes || w.newChunkCount > 0 && w.Next.ChainState == "" {
-		if err := w.WriteChainState(ctx); err != nil {
-			return err
-		}
+	if err := w.updateChainState(ctx); err != nil {
+		return err
 	}
 	w.recordGeneration()
 	var head *Head

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -40,8 +39,10 @@ type upload struct {
 	workTime      time.Time
 	conflictDelay time.Duration
 	damageCount   int
-	// stepBlockLimit is 0 before the first step.
-	stepBlockLimit int
+	stepLimits    stepLimits
+	// nextFetchHeight follows the blocks that are being written, and is otherwise 0. prefetch, if not nil, has the blocks from there.
+	nextFetchHeight block.Height
+	prefetch        *stepFetch
 }
 
 func (u *upload) getError() error {
@@ -73,10 +74,14 @@ func (u *upload) tick() {
 		u.round.tick()
 	}
 	if u.isBusy {
+		u.maybePrefetch()
 		return
 	}
 	if u.writer != nil && u.writer.Head().Number != head.Number {
 		u.writer = nil
+	}
+	if u.writer == nil {
+		u.prefetch = nil
 	}
 	if u.writer == nil && head.Uploader != u.Name {
 		u.round = nil
@@ -89,7 +94,7 @@ func (u *upload) tick() {
 		u.workTime = now
 	}
 	switch rank := u.getRank(); {
-	case now.Before(u.nextStepTime):
+	case now.Before(u.nextStepTime) && u.prefetch == nil:
 	case u.writer != nil:
 		u.startStep()
 	case rank == 0 || min(now.Sub(u.workTime), now.Sub(u.monitor.changeTime)) >= uploadInterval+time.Duration(rank)*takeoverStep+u.conflictDelay:
@@ -192,13 +197,15 @@ func (u *upload) openWriter() {
 			return
 		}
 		u.writer, u.round, u.damageCount = writer, nil, 0
+		writer.WritesStateInBackground = true
 		writer.Next.RepairedManifest = max(head.RepairedManifest, history.GetDamagedManifest())
 		u.startStep()
 	})
 }
 
 func (u *upload) handleFailure(err error) {
-	u.writer, u.nextStepTime = nil, u.Loop.Now().Add(retryInterval)
+	u.writer, u.prefetch, u.nextStepTime = nil, nil, u.Loop.Now().Add(retryInterval)
+	u.stepLimits.weight = 0
 	switch {
 	case errors.Is(err, location.ErrConflict):
 		u.conflictDelay = min(2*u.conflictDelay+takeoverStep, maxConflictDelay)
@@ -211,28 +218,41 @@ func (u *upload) handleFailure(err error) {
 	u.recordResult("upload", &u.err, err)
 }
 
-// startStep fetches the next blocks, and then writes them and a manifest.
+// startStep fetches the next blocks, unless that has begun, and then writes them and a manifest.
 func (u *upload) startStep() {
 	if u.needsRepair(&u.writer.Next) {
 		u.writer = nil
 		return
 	}
-	u.isBusy, u.nextStepTime = true, u.Loop.Now().Add(uploadInterval)
-	u.fetchBlocks(u.writer.Next.Height+1, func(blocks []*pollardv1.RawBlock, hasMore bool, fetchErr error) {
-		if fetchErr != nil {
+	fetch := u.prefetch
+	if fetch == nil {
+		fetch = u.startFetch(u.writer.Next.Height + 1)
+	}
+	u.isBusy, u.prefetch = true, nil
+	fetch.waitForBlocks(func() {
+		if fetch.err != nil {
 			u.isBusy, u.nextStepTime = false, u.Loop.Now().Add(retryInterval)
-			u.recordResult("upload", &u.err, fetchErr)
+			u.recordResult("upload", &u.err, fetch.err)
 			return
 		}
-		if hasMore {
+		if fetch.hasMore {
 			u.nextStepTime = u.Loop.Now()
 		}
-		u.writeStep(blocks)
+		u.writeStep(fetch)
+		u.maybePrefetch()
 	})
 }
 
-func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
-	writer, writtenBytes := u.writer, u.writer.WrittenBytes
+// maybePrefetch starts the fetch of the next step if that is due while this one is being written.
+func (u *upload) maybePrefetch() {
+	if u.prefetch == nil && u.nextFetchHeight != 0 && u.nextFetchHeight <= u.Chain.View().Height && !u.Loop.Now().Before(u.nextStepTime) {
+		u.prefetch = u.startFetch(u.nextFetchHeight)
+	}
+}
+
+func (u *upload) writeStep(fetch *stepFetch) {
+	writer, writtenBytes, blocks, startTime := u.writer, u.writer.WrittenBytes, fetch.blocks, u.Loop.Now()
+	u.nextFetchHeight = writer.Next.Height + block.Height(len(blocks)) + 1
 	view := u.Chain.View()
 	u.describeCluster(&writer.Next, view, writer.Next.Height+block.Height(len(blocks)))
 	writer.Generation, writer.ClusterVersion = view.Generation(), chain.GetActiveVersion(view.Config)
@@ -258,12 +278,13 @@ func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 		}
 		return writer.Commit(u.ctx)
 	}, func(err error) {
-		u.isBusy = false
+		u.isBusy, u.nextFetchHeight = false, 0
 		if err != nil {
 			u.handleFailure(err)
 			return
 		}
 		u.recordResult("upload", &u.err, nil)
+		u.stepLimits.recordStep(fetch.weight, max(fetch.duration, u.Loop.Now().Sub(startTime)))
 		u.metrics.uploadedBytes.Add(float64(writer.WrittenBytes - writtenBytes))
 		u.monitor.setHead(writer.Head())
 		if startsRound {

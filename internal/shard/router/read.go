@@ -87,6 +87,7 @@ func newQueryReply(message *wire.QueryReply) reply {
 func (r *Router) Query(height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
 	last, isPast := reply{err: errNoReply}, r.status != nil && height < r.status.Height
 	r.startRead(options, &read{
+		workTime: options.WorkTime,
 		newMessage: func(id uint64) proto.Message {
 			return &wire.QueryRequest{Shard: uint32(r.Shard), Id: id, Height: uint64(height), Query: request, Caller: options.Caller}
 		},
