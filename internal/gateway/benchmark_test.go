@@ -29,6 +29,7 @@ type benchmarkServer struct {
 
 func (*benchmarkServer) GetQueueDelay() time.Duration { return 0 }
 func (*benchmarkServer) IsPeerCanceling() bool        { return false }
+func (*benchmarkServer) IsQueueStanding() bool        { return false }
 func (s *benchmarkServer) Now() time.Time             { return s.now }
 func (s *benchmarkServer) Post(task func())           { s.tasks <- task }
 func (*benchmarkServer) IsExcess() bool               { return false }

@@ -20,6 +20,7 @@ import (
 type serverLoop interface {
 	Now() time.Time
 	GetQueueDelay() time.Duration
+	IsQueueStanding() bool
 	IsPeerCanceling() bool
 	Post(task func())
 }

@@ -59,6 +59,7 @@ type pipelineSimulation struct {
 
 func (*pipelineSimulation) GetQueueDelay() time.Duration { return 0 }
 func (*pipelineSimulation) IsPeerCanceling() bool        { return false }
+func (*pipelineSimulation) IsQueueStanding() bool        { return false }
 
 func (s *pipelineSimulation) Now() time.Time { return time.Now() }
 

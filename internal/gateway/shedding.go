@@ -25,6 +25,9 @@ type refusalKey struct {
 // shedCall refuses a call of an overloaded node, and reports whether it has. That must cost far less than the call, so it
 // holds nothing and is not charged as waste.
 func (p *pipeline) shedCall(call serverCall, caller *auth.Caller, methodPolicy *policy, request *framing.Request) bool {
+	if p.loop.IsQueueStanding() {
+		p.gateway.admission.ObserveStandingQueue(p.loop.Now())
+	}
 	if p.loop.IsPeerCanceling() {
 		p.gateway.admission.ObserveCancellations(p.loop.Now(), p.loop.GetQueueDelay())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
 	"github.com/pollard-pay/pollard/internal/platform/callserver"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
@@ -17,6 +18,7 @@ import (
 type saturatedServer struct{ benchmarkServer }
 
 func (*saturatedServer) GetQueueDelay() time.Duration { return time.Second }
+func (*saturatedServer) IsQueueStanding() bool        { return true }
 
 func TestOverloadedNodeRefusesCallsBeforeTheirBodies(t *testing.T) {
 	for _, test := range []struct {
@@ -61,6 +63,25 @@ func TestOverloadedNodeRefusesCallsBeforeTheirBodies(t *testing.T) {
 		count := testutil.ToFloat64(f.gateway.metrics.errors.WithLabelValues(test.method, "resource_exhausted"))
 		if expected := min(test.expectedStatus, 1); count != float64(expected) {
 			t.Errorf("%+v counts %v errors, expected %d", test, count, expected)
+		}
+	}
+}
+
+// stallingServer is a loop whose calls wait for 30 ms, and that often empties its sockets.
+type stallingServer struct{ benchmarkServer }
+
+func (*stallingServer) GetQueueDelay() time.Duration { return 30 * time.Millisecond }
+
+func TestDelaysWithoutAStandingQueueRefuseNoRead(t *testing.T) {
+	f, server := newFixtureWithoutServer(t, new(fakeNode)), new(stallingServer)
+	p, methodPolicy := f.gateway.newPipeline(server, nil), f.gateway.policies["/pollard.v1.LedgerService/GetAccounts"]
+	request, _ := framing.ParseRequest([]callserver.Field{{Name: "content-type", Value: "application/json"}}, 2)
+	// The calls come after any saturation of the test's own process.
+	server.now = time.Now().Add(time.Hour)
+	for index := range 1_000_000 {
+		server.now = server.now.Add(time.Microsecond)
+		if p.shedCall(server, &auth.Caller{Name: "admin"}, methodPolicy, &request) {
+			t.Fatalf("read %d is refused", index)
 		}
 	}
 }

@@ -24,8 +24,11 @@ type Controller struct {
 // NewController returns the controller of a node whose open calls may hold memoryBytes.
 func NewController(draining context.Context, memoryBytes int64, metrics promauto.Factory) *Controller {
 	coreCount := runtime.GOMAXPROCS(0)
+	meter := startWaitMeter(draining, metrics)
+	policy := NewPolicy(memoryBytes, coreCount, Meter{GetCoreWait: meter.getWait, GetProverWait: func() time.Duration { return 0 }})
+	policy.saturation = &meter.saturation
 	c := &Controller{
-		policy: NewPolicy(memoryBytes, coreCount, startMeter(draining, metrics)), slots: newNodeSlots(coreCount), draining: draining,
+		policy: policy, slots: newNodeSlots(coreCount), draining: draining,
 		limitCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "pollard_api_limited_total", Help: "Calls, batches, tasks and connections that a limit of the node refused or delayed.",
 		}, []string{"cause"}),
@@ -63,6 +66,9 @@ func (c *Controller) SetCongestionMeters(forwards, reads *congestion.Meter, metr
 // ErrOverload is the error of a call that ShouldShed refuses.
 var ErrOverload = connect.NewError(connect.CodeResourceExhausted, "this node is short of CPU: retry later")
 
+// ObserveStandingQueue records that the input of a server's loop is a standing queue.
+func (c *Controller) ObserveStandingQueue(now time.Time) { c.policy.saturation.extend(now) }
+
 // ObserveCancellations is Policy.ObserveCancellations.
 func (c *Controller) ObserveCancellations(now time.Time, queueDelay time.Duration) {
 	c.policy.ObserveCancellations(now, queueDelay)
@@ -81,12 +87,11 @@ func (c *Controller) CountShedCalls(count int) {
 // CountLimit records that a limit has applied.
 func (c *Controller) CountLimit(cause Cause) { c.limitCounts.WithLabelValues(string(cause)).Inc() }
 
-// startMeter returns a Meter without provers.
-func startMeter(ctx context.Context, metrics promauto.Factory) Meter {
+func startWaitMeter(ctx context.Context, metrics promauto.Factory) *waitMeter {
 	meter := new(waitMeter)
 	go meter.runProbes(ctx)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "pollard_api_scheduler_wait_seconds", Help: "Mean wait of a goroutine for a core. From 3 ms the node sheds reads, and from 6 ms payments.",
+		Name: "pollard_api_scheduler_wait_seconds", Help: "Mean wait of a goroutine for a core. While no core is idle, the node sheds reads from 3 ms and payments from 6 ms.",
 	}, func() float64 { return meter.getWait().Seconds() })
-	return Meter{GetCoreWait: meter.getWait, GetProverWait: func() time.Duration { return 0 }}
+	return meter
 }

@@ -25,7 +25,8 @@ const (
 
 // delays are what work waits for at present.
 type delays struct {
-	// queue is the time for which a call has waited in its socket, and core the wait of a goroutine for a core.
+	// queue is the time for which a call has waited in its socket, and core the wait of a goroutine for a core. Both are 0
+	// without saturation.
 	queue, core time.Duration
 	// isWindowFull means that the cores are busy, and admitted work of this kind exceeds the window of its congestion.Meter. It
 	// then waits on this node's loops or at its peers, where neither delay shows it.

@@ -104,6 +104,8 @@ type Policy struct {
 	// forwards and reads may be nil. busyEnd, in Unix nanoseconds, lies up to busyTime after the last wait above spareCoreWait.
 	forwards, reads *congestion.Meter
 	busyEnd         atomic.Int64
+	// saturation must be active for a wait in a socket or for a core to refuse anything. It may be nil.
+	saturation *saturation
 	// accounts maps a token's name to its *account.
 	accounts sync.Map
 
@@ -149,7 +151,7 @@ func (p *Policy) getAccount(name string) *account {
 // ObserveCancellations takes the queueDelay of a connection whose caller cancels most of its calls. If that is a backlog, the calls
 // that the node reads have already timed out. Operations then lose their guaranteed rate, so that refusals empty the sockets sooner.
 func (p *Policy) ObserveCancellations(now time.Time, queueDelay time.Duration) {
-	if queueDelay > backlogDelay {
+	if queueDelay > backlogDelay && p.saturation.isActive(now) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.operationShedder.observeBacklog(now, queueDelay)
@@ -174,6 +176,9 @@ func (p *Policy) measureDelays(now time.Time, class Class, queueDelay time.Durat
 		p.busyEnd.Store(now.Add(busyTime).UnixNano())
 	}
 	current.isWindowFull = wasBusy && (p.forwards.IsFull(now) || class.isSheddableRead() && p.reads.IsFull(now))
+	if !p.saturation.isActive(now) {
+		current.queue, current.core = 0, 0
+	}
 	return current
 }
 

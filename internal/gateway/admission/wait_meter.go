@@ -5,13 +5,18 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/congestion"
 )
 
 const (
 	probeInterval = 5 * time.Millisecond
 	// measurementInterval is the least time over which the waits are averaged.
 	measurementInterval = 20 * time.Millisecond
+	// A probe that waits for targetProbeWait has found no spare core. The mean goroutine waits half as long.
+	targetProbeWait = 2 * spareCoreWait
 )
 
 // waitMeter measures how long goroutines wait for a core, in two ways.
@@ -20,8 +25,12 @@ const (
 // which skip the run queue, so its mean stays low while the goroutines that read the network wait for 50 ms. A probe
 // therefore waits in the global run queue, as those do. See journal/overload.md.
 type waitMeter struct {
-	// wait is the newest measurement, as a time.Duration. The other fields belong to runProbes.
+	// wait is the newest measurement, as a time.Duration. The fields below saturation belong to runProbes.
 	wait atomic.Int64
+	// saturation gets the run queue's state and the CPU usage.
+	saturation saturation
+	// runQueue follows the probes. A host that withholds CPU time raises the mean wait, but leaves many probes quick while cores are idle.
+	runQueue congestion.QueueDetector
 	// probeSum is the total wait of probeCount probes since the last measurement.
 	probeSum   time.Duration
 	probeCount int
@@ -30,7 +39,7 @@ type waitMeter struct {
 }
 
 func (m *waitMeter) runProbes(ctx context.Context) {
-	measuredAt := time.Now()
+	measuredAt, previousCPUTime := time.Now(), readCPUTime()
 	for ticks := time.Tick(probeInterval); ; {
 		select {
 		case <-ticks:
@@ -39,13 +48,30 @@ func (m *waitMeter) runProbes(ctx context.Context) {
 		}
 		start := time.Now()
 		runtime.Gosched()
-		m.probeSum += time.Since(start)
-		m.probeCount++
+		m.recordProbe(start, time.Now())
 		if time.Since(measuredAt) >= measurementInterval {
 			m.wait.Store(int64(m.measureWait()))
-			measuredAt = time.Now()
+			now, cpuTime := time.Now(), readCPUTime()
+			interval := now.Sub(measuredAt)
+			m.saturation.observeUsage(now, interval, float64(cpuTime-previousCPUTime)/float64(interval)/float64(runtime.GOMAXPROCS(0)))
+			measuredAt, previousCPUTime = now, cpuTime
 		}
 	}
+}
+
+func (m *waitMeter) recordProbe(start, end time.Time) {
+	m.probeSum += end.Sub(start)
+	m.probeCount++
+	m.runQueue.ObserveQueue(end, end.Sub(start) >= targetProbeWait)
+	if m.runQueue.IsStanding() {
+		m.saturation.extend(end)
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (m *waitMeter) getWait() time.Duration { return time.Duration(m.wait.Load()) }

@@ -135,7 +135,7 @@ func (l *Loop) run() {
 		l.now = time.Now()
 		l.queueMeter.startPass(l.now, len(events))
 		l.handleEvents(events)
-		l.queueMeter.passDuration = time.Since(l.now)
+		l.queueMeter.finishPass(l.now, time.Now())
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package congestion tells from the latency of finished requests whether more of them would only wait. See
-// journal/congestion-collapse.md.
+// Package congestion tells whether more requests would only wait: from the latency of finished ones (Meter, see
+// journal/congestion-collapse.md), or from the delay in a queue (QueueDetector).
 package congestion
 
 import (
