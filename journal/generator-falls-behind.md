@@ -21,6 +21,25 @@ So much of the recorded collapse under resends was the generator's. The cores ar
 
 **Cost.** A timeout or a first resend is up to 5 ms later.
 
+## It was still the limit
+
+On separate machines, with that fix, `test/plainclient` ran beside the generators. It saw a p99 of 900 to 1,120 ms while a node was starved, and they saw 12 s. After an outage it was normal 4 s after the first receipt, and they took 25 s.
+They were 3 to 13 s late on 1.5 of their 8 cores. So I had declared the fix whole too early, and only the second client showed it.
+
+A generator had 24 connections, each with a goroutine that took two shared mutexes for every response. Late timer batches piled up beside them, and during the outage every waiting call took the pool's mutex eight times a second.
+A contended mutex changes owner through a thread's wake-up, which in these virtual machines takes longer than the work under it.
+
+One generator at 15,000 payments and 30,000 reads a second with 8 connections to each node, while all nodes are stopped for 8 s. It shares 10 or 12 cores with the cluster. Each figure is one run:
+
+| Option | Schedule lag p99, ms | Unread in its sockets | Final p99, ms |
+| --- | --- | --- | --- |
+| Timer batches alone | 4,825 | Not measured | 12,067, at a lower load than scheduled |
+| Batches run one at a time; "no node" is cached for 5 ms; one reading goroutine of a client runs at a time, under a mutex | 57 and 447 | **2 to 9 MB** | 14,967 and 15,286 |
+| **The same, but the connections queue whole frames for one goroutine** | 45 | At most 0.1 MB | 12,878 |
+
+The second option looked right by its lag, and had only moved the delay to the responses. Its block profile had 14 goroutines waiting for that mutex, whose owner ran a third of the time. The queue's goroutine never sleeps while it has work.
+HTTP/1.1 still has a goroutine for each connection, so spread such a load over more generators.
+
 ## The causes
 
 `failed_read_count` includes the warm-up, and `refused_read_count` does not. That alone can explain the difference between them. The report now has `read_failures`, whose counts add up to `failed_read_count`,

@@ -41,6 +41,8 @@ type singleCaller struct {
 	recorder *recorder
 
 	clientOptions callclient.Options
+	// noNodeTime is when the pool last had no node. The calls of the next milliseconds do not ask it, since that takes its mutex.
+	noNodeTime atomic.Pointer[time.Time]
 	// table belongs to the pool's newest routes that a call has seen. mutex guards its replacement, and clients.
 	table atomic.Pointer[clientTable]
 	mutex sync.Mutex
@@ -88,7 +90,13 @@ func newSingleCaller(options *Options, recorder *recorder, stop context.CancelCa
 
 // getTable has the errors of nodepool.Pool.GetRoutes.
 func (s *singleCaller) getTable(startedAt time.Time) (*clientTable, error) {
+	if failedAt := s.noNodeTime.Load(); failedAt != nil && time.Since(*failedAt) < timerbatch.Resolution {
+		return nil, nodepool.ErrNoNode
+	}
 	routes, err := s.pool.GetRoutes(startedAt)
+	if errors.Is(err, nodepool.ErrNoNode) {
+		s.noNodeTime.Store(new(time.Now()))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ type Call struct {
 	// carrier is nil while the call is queued.
 	carrier  carrier
 	streamID uint32
-	// response belongs to the goroutine that reads the connection.
+	// response belongs to the goroutine that handles the connection's input.
 	response response
 }
 

@@ -39,6 +39,7 @@ type http2Set struct {
 	// open has the connections that take new calls.
 	open      []*http2Connection
 	nextIndex int
+	received  frameQueue
 }
 
 func newHTTP2Set(c *Client) *http2Set {
@@ -90,17 +91,17 @@ func (s *http2Set) openConnection() (*http2Connection, error) {
 	h := newHTTP2Connection(s, socket, closeSocket)
 	go h.writeFrames()
 	handshakeTimer := time.AfterFunc(dialTimeout, closeSocket)
-	err = h.readFrame()
+	source := bufio.NewReaderSize(socket, readBufferBytes)
+	frames, err := readWholeFrames(source)
 	handshakeTimer.Stop()
-	if err != nil {
-		h.close(err)
-		return nil, err
+	if h.handleFrames(frames, err); h.failure != nil {
+		return nil, h.failure
 	}
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	s.open = append(s.open, h)
 	s.client.startQueuedCalls()
-	go h.readFrames()
+	go h.readFrames(source)
 	return h, nil
 }
 
@@ -114,7 +115,9 @@ type http2Connection struct {
 	retired, closed chan struct{}
 	hasOutput       chan struct{}
 
-	// The reading goroutine owns these.
+	// The set's frameQueue owns these. reader reads input, and failure is the cause of close.
+	input   bytes.Reader
+	failure error
 	reader  *http2.Framer
 	decoder *hpack.Decoder
 	// headerTarget gets the fields of the current header block, which ends its stream if isLastHeaderBlock is set.
@@ -136,9 +139,9 @@ func newHTTP2Connection(s *http2Set, socket net.Conn, closeSocket func()) *http2
 	h := &http2Connection{
 		set: s, client: s.client, socket: socket, closeSocket: closeSocket,
 		retired: make(chan struct{}), closed: make(chan struct{}), hasOutput: make(chan struct{}, 1),
-		reader: http2.NewFramer(nil, bufio.NewReaderSize(socket, readBufferBytes)), streams: map[uint32]*Call{},
-		nextStreamID: 1, maxStreamCount: math.MaxInt32, window: initialWindowBytes, streamWindow: initialWindowBytes,
+		streams: map[uint32]*Call{}, nextStreamID: 1, maxStreamCount: math.MaxInt32, window: initialWindowBytes, streamWindow: initialWindowBytes,
 	}
+	h.reader = http2.NewFramer(nil, &h.input)
 	h.reader.SetReuseFrames()
 	h.writer, h.encoder = http2.NewFramer(&h.output, nil), hpack.NewEncoder(&h.scratch)
 	h.decoder = hpack.NewDecoder(headerTableBytes, func(field hpack.HeaderField) {
@@ -214,8 +217,9 @@ func (h *http2Connection) retire() {
 	}
 }
 
-// close is called once, by the reading goroutine.
+// close is called once, by handleFrames.
 func (h *http2Connection) close(cause error) {
+	h.failure = cause
 	h.closeSocket()
 	close(h.closed)
 	h.client.mutex.Lock()
@@ -250,12 +254,25 @@ func (h *http2Connection) writeFrames() {
 	}
 }
 
-func (h *http2Connection) readFrames() {
+func (h *http2Connection) readFrames(source *bufio.Reader) {
 	for {
-		if err := h.readFrame(); err != nil {
-			h.close(err)
+		frames, err := readWholeFrames(source)
+		h.set.received.addFrames(receivedFrames{h, frames, err})
+		if err != nil {
 			return
 		}
+	}
+}
+
+// handleFrames closes the connection after a malformed frame, or after the frames if readError is set.
+func (h *http2Connection) handleFrames(frames []byte, readError error) {
+	for h.input.Reset(frames); h.input.Len() > 0 && h.failure == nil; {
+		if err := h.readFrame(); err != nil {
+			h.close(err)
+		}
+	}
+	if readError != nil && h.failure == nil {
+		h.close(readError)
 	}
 }
 

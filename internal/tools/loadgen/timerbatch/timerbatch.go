@@ -15,7 +15,9 @@ const Resolution = 5 * time.Millisecond
 // Group is safe for concurrent use.
 type Group struct {
 	origin time.Time
-	mutex  sync.Mutex
+	// runMutex is held while a batch runs, so that late batches do not compete for the callbacks' mutexes.
+	runMutex sync.Mutex
+	mutex    sync.Mutex
 	// batches has the callbacks that have not started, by their due time as a multiple of Resolution since origin.
 	batches map[time.Duration]*list.List
 }
@@ -29,7 +31,7 @@ type Timer struct {
 // NewGroup returns an empty group, which needs no closing.
 func NewGroup() *Group { return &Group{origin: time.Now(), batches: map[time.Duration]*list.List{}} }
 
-// StartTimer runs callback after at least delay. The callbacks of one batch run in the order of their starts, and must not block.
+// StartTimer runs callback after at least delay. Callbacks never overlap, and must not block. Those of one batch run in the order of their starts.
 func (g *Group) StartTimer(delay time.Duration, callback func()) Timer {
 	now := time.Since(g.origin)
 	dueTime := (now + delay + Resolution).Truncate(Resolution)
@@ -52,6 +54,8 @@ func (g *Group) StopTimer(timer Timer) {
 }
 
 func (g *Group) runBatch(dueTime time.Duration) {
+	g.runMutex.Lock()
+	defer g.runMutex.Unlock()
 	g.mutex.Lock()
 	batch := g.batches[dueTime]
 	delete(g.batches, dueTime)
