@@ -8,5 +8,5 @@
 // The stream moves to another orderer if its own is silent, stands still or lags, and returns once that is stable. A
 // proposal without a result is resent through another orderer after 150 ms, with backoff. The node is not ready after 400
 // ms without an orderer that has a leader. Reads and proposals fail as unavailable after 2 s without progress. These times
-// grow on slow machines.
+// grow on slow machines. While a read waits, a round or the stream turns to other followers after two round trips (hedging.go).
 package client

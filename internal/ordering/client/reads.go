@@ -65,6 +65,8 @@ type readRound struct {
 	// recipients has the orderers that were asked.
 	recipients []*orderer
 	replies    []termReply
+	// cancelHedgeTimer is nil if the round went to all orderers from the start.
+	cancelHedgeTimer func()
 	// incarnationNumbers merges those of the replies.
 	incarnationNumbers wire.IncarnationNumbers
 }
@@ -136,6 +138,7 @@ func (c *Client) startRound() {
 	r.pacer.StartBatch(now)
 	if r.quorum != nil {
 		c.extendRound(round, r.quorum)
+		round.cancelHedgeTimer = c.loop.AfterFunc(r.getHedgeDelay(), c.hedgeRound)
 	} else {
 		c.extendRound(round, c.routes.orderers)
 	}
@@ -155,6 +158,7 @@ func (c *Client) extendRound(round *readRound, recipients []*orderer) {
 // handleTermReply confirms a round once a leader and a majority, itself included, have reported the same term. No
 // later term had a leader when the round started, so the leader's commit index covers all that was committed by then.
 func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
+	c.maybeHedgeStream(sender, reply.GetAppliedIndex())
 	round := c.reads.findRound(reply.GetRequestId())
 	if round == nil || slices.ContainsFunc(round.replies, func(other termReply) bool { return other.sender == sender }) {
 		return
@@ -225,7 +229,12 @@ func (c *Client) confirmRound(requestID, term, commitIndex uint64) {
 		pending.index = commitIndex
 		r.confirmed = append(r.confirmed, pending)
 	}
-	r.rounds = slices.DeleteFunc(r.rounds, func(round *readRound) bool { return round.requestID <= requestID })
+	r.rounds = slices.DeleteFunc(r.rounds, func(round *readRound) bool {
+		if round.requestID <= requestID && round.cancelHedgeTimer != nil {
+			round.cancelHedgeTimer()
+		}
+		return round.requestID <= requestID
+	})
 	r.progressTime, r.retryCount = c.loop.Now(), 0
 	c.maybeStartRound()
 	c.completeReads()
@@ -253,11 +262,7 @@ func (c *Client) retryReads() {
 			(*list)[0].done(0, errReadTimeout)
 		}
 	}
-	// A member of the quorum may have failed or become slow. The newest round serves every call of the earlier ones.
-	r.quorum = nil
-	if len(r.rounds) > 0 {
-		c.extendRound(r.rounds[len(r.rounds)-1], c.routes.orderers)
-	}
+	c.hedgeRound() // Another majority may have become faster.
 	c.maybeStartRound()
 	interval := readRetryInterval << min(r.retryCount/len(c.routes.orderers), maxReadRetryDoublings)
 	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= max(interval, time.Duration(detector.NewStepDelay(r.confirmationTime.Get()))) {

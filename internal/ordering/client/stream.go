@@ -50,6 +50,9 @@ type stream struct {
 	waitTicks, stallCount int
 	// delayTicks is the observed delay of messages, below which no timeout of the stream falls.
 	delayTicks int
+	// cancelHedgeTimer is not nil while hedgeStream is scheduled. hedgeCount counts its moves since the stream last advanced.
+	cancelHedgeTimer func()
+	hedgeCount       int
 
 	// minSnapshotIndex, unless 0, means that the node needs a snapshot at this index or later.
 	minSnapshotIndex uint64
@@ -63,6 +66,7 @@ type stream struct {
 // openStream restarts the stream at source.
 func (c *Client) openStream(source *orderer) {
 	s := &c.stream
+	s.cancelHedge()
 	if s.download != nil {
 		s.download.Cancel()
 	}
@@ -238,7 +242,8 @@ func (c *Client) exposeUpdate(update Update, index uint64, spans wire.LeaderSpan
 	view := update.View
 	incarnation, _ := spans.FindIncarnation(index)
 	c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash, index, incarnation}})
-	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
+	s.view, s.index, s.waitTicks, s.stallCount, s.hedgeCount = update.View, index, 0, 0, 0
+	s.cancelHedge()
 	c.positions.runWhenDurable(func() {
 		if c.phase == phaseForked {
 			return // This may be the first part of the invalid update.

@@ -23,9 +23,11 @@
 // leader zone, then the most central region, and then the position in the configuration (succession.go). They campaign in
 // that order (election.go).
 //
-// A leader hands over on SIGTERM, after about a second of being slow, and to a stable orderer in a preferred zone. An
-// orderer is stable after 2 s without a fault, and each fault doubles that time, up to 128 s, so a flapping link moves
-// nothing. A leader steps down if it hears no majority for 0.5 to 1 s, or if its heartbeats pass but it commits nothing for
+// A leader hands over on SIGTERM, after about a second of being slow, after 3 s of stalls that another orderer does not have
+// (stall_history.go), and to a stable orderer in a preferred zone. An orderer is stable after 2 s without a fault, and each
+// fault doubles that time, up to 128 s, so a flapping link moves nothing.
+//
+// A leader steps down if it hears no majority for 0.5 to 1 s, or if its heartbeats pass but it commits nothing for
 // 3 s (replication_stall.go). If restarted orderers require its uncommitted entries, it also withdraws from their recovery
 // for a while (withdrawal.go).
 //

@@ -127,6 +127,7 @@ func (m *member) start() {
 
 func (m *member) handleTick() bool {
 	m.tickCount++
+	m.peers.stalls.observeTick(m.loop.Now(), m.raft.isLeader())
 	m.peers.tick()
 	hadTime := m.clock.getTime() != 0
 	m.clock.update()

@@ -166,6 +166,9 @@ func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
 	if status.RaftState == raft.StateLeader && m.isAppliedInTerm() {
 		reply.CommitIndex = status.GetCommit()
 	}
+	if m.canServeState() {
+		reply.AppliedIndex = m.applier.position.GetIndex()
+	}
 	m.network.Send(node, reply)
 }
 

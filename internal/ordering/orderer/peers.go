@@ -80,6 +80,8 @@ type peerSet struct {
 	origin time.Time
 	// widenedTimeout is above 0 while the messages of most orderers keep stalling. Their round trips then understate the delay.
 	widenedTimeout time.Duration
+	// stalls are those of this orderer.
+	stalls stallHistory
 }
 
 func newPeerSet(env *environment, config *wire.Config, ownName string) *peerSet {
@@ -198,7 +200,7 @@ type ownCondition struct {
 }
 
 func (s *peerSet) sendHeartbeats(own ownCondition) {
-	now, distance := s.loop.Now(), s.measureDistance()
+	now, distance, peakStall := s.loop.Now(), s.measureDistance(), s.stalls.encodePeakStall()
 	// Raft applies an entry only once it is on the orderer's own disk too.
 	commitLatency := max(own.writeLatency, s.measureMajorityLatency(func(other *peer) time.Duration {
 		return convertMicroseconds(other.heartbeat.GetWriteLatency())
@@ -210,6 +212,7 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
 			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()), ForwardedRunCount: own.forwardedRunCount,
 			ForwardedRunBytes: own.forwardedRunBytes, UnreachedPosition: own.unreachedPosition, Distance: distance, HasUnsyncedAddition: own.hasUnsyncedAddition,
+			PeakStall: peakStall,
 		}
 		if recipient == s.self {
 			recipient.heartbeat = heartbeat

@@ -114,5 +114,22 @@ func (s succession) chooseTransferee(isStopping bool, leadingTicks int) (transfe
 			return candidate, "another orderer is in a more central region"
 		}
 	}
+	if candidate := s.findSteadierCandidate(); candidate != nil {
+		return candidate, "another orderer stalls much less"
+	}
 	return nil, ""
+}
+
+// findSteadierCandidate returns an orderer that stalls far less than this one, or nil. Its location is no worse, so no other rule
+// returns the leadership.
+func (s succession) findSteadierCandidate() *peer {
+	self := s.peers.self
+	for _, candidate := range s.listCandidates(self.id) {
+		isWorseLocated := s.isInLeaderZone(self) && !s.isInLeaderZone(candidate) || s.isNearer(self, candidate)
+		isReady := candidate.stability.IsStable() && !s.peers.isSlow(candidate, returnPenalty) && !s.isLagging(candidate)
+		if candidate != self && isReady && !isWorseLocated && s.peers.stalls.exceedsPeak(candidate.heartbeat) {
+			return candidate
+		}
+	}
+	return nil
 }

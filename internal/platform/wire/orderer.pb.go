@@ -927,8 +927,10 @@ type TermReply struct {
 	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// As in OrdererEnvelope.
 	IncarnationNumbers []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnation_numbers,json=incarnationNumbers,proto3" json:"incarnation_numbers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last entry that the sender could stream, or 0. Release 5 never sets it.
+	AppliedIndex  uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TermReply) Reset() {
@@ -987,6 +989,13 @@ func (x *TermReply) GetIncarnationNumbers() []uint64 {
 		return x.IncarnationNumbers
 	}
 	return nil
+}
+
+func (x *TermReply) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 // ChainSnapshot is the state after the log entry at position.
@@ -2256,8 +2265,10 @@ type PeerHeartbeat struct {
 	EchoHoldTime *uint64 `protobuf:"varint,161,opt,name=echo_hold_time,json=echoHoldTime,proto3,oneof" json:"echo_hold_time,omitempty"`
 	// The sender has applied the addition of a node, but would not know it after a power loss. Release 5 never sets it.
 	HasUnsyncedAddition bool `protobuf:"varint,162,opt,name=has_unsynced_addition,json=hasUnsyncedAddition,proto3" json:"has_unsynced_addition,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The longest recent time for which the sender's loop did not run. It is unset in its first seconds, and in release 5.
+	PeakStall     *uint64 `protobuf:"varint,163,opt,name=peak_stall,json=peakStall,proto3,oneof" json:"peak_stall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -2407,6 +2418,13 @@ func (x *PeerHeartbeat) GetHasUnsyncedAddition() bool {
 		return x.HasUnsyncedAddition
 	}
 	return false
+}
+
+func (x *PeerHeartbeat) GetPeakStall() uint64 {
+	if x != nil && x.PeakStall != nil {
+		return *x.PeakStall
+	}
+	return 0
 }
 
 // NodePosition is a position that a node has reported as exposed.
@@ -2998,13 +3016,14 @@ const file_orderer_proto_rawDesc = "" +
 	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\",\n" +
 	"\vTermRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"\x92\x01\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\xb7\x01\n" +
 	"\tTermReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\"\xc5\x02\n" +
+	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\x12#\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\"\xc5\x02\n" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
@@ -3125,7 +3144,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xfe\x05\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xb2\x06\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -3145,9 +3164,12 @@ const file_orderer_proto_rawDesc = "" +
 	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\x12 \n" +
 	"\bdistance\x18\xa0\x01 \x01(\x04H\x00R\bdistance\x88\x01\x01\x12*\n" +
 	"\x0eecho_hold_time\x18\xa1\x01 \x01(\x04H\x01R\fechoHoldTime\x88\x01\x01\x123\n" +
-	"\x15has_unsynced_addition\x18\xa2\x01 \x01(\bR\x13hasUnsyncedAdditionB\v\n" +
+	"\x15has_unsynced_addition\x18\xa2\x01 \x01(\bR\x13hasUnsyncedAddition\x12#\n" +
+	"\n" +
+	"peak_stall\x18\xa3\x01 \x01(\x04H\x02R\tpeakStall\x88\x01\x01B\v\n" +
 	"\t_distanceB\x11\n" +
-	"\x0f_echo_hold_time\"Y\n" +
+	"\x0f_echo_hold_timeB\r\n" +
+	"\v_peak_stall\"Y\n" +
 	"\fNodePosition\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\"1\n" +
