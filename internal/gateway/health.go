@@ -20,6 +20,7 @@ import (
 
 var (
 	errDraining     = connect.NewError(connect.CodeUnavailable, "this node is shutting down: use another endpoint")
+	errStarved      = connect.NewError(connect.CodeUnavailable, "this node is starved of CPU time: use another endpoint")
 	errNotMember    = connect.NewError(connect.CodeUnavailable, "this node is not in the cluster's configuration")
 	errReconnecting = errors.New("this node has just reached the orderers, but not yet every shard's leader")
 	errOldConfig    = connect.NewError(connect.CodeUnavailable, "this node is cut off from the orderers and lacks a change of the configuration: use another endpoint")
@@ -58,6 +59,9 @@ func (g *Gateway) checkServingMethod(method string) error {
 func (g *Gateway) checkPreferred() error {
 	if g.isLeaving.Load() {
 		return errDraining
+	}
+	if g.getCondition().IsStarved {
+		return errStarved
 	}
 	if len(g.getRelayCondition().Faster) > 0 || g.relay.IsRelaying() {
 		return relay.ErrSlow

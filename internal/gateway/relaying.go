@@ -13,7 +13,8 @@ import (
 
 func (g *Gateway) getRelayCondition() relay.Condition {
 	condition, view := g.getCondition(), g.ledger.Chain.View()
-	if !condition.IsSlow || view == nil {
+	// Relaying a call costs more CPU time than serving it.
+	if !condition.IsSlow || condition.IsStarved || view == nil {
 		return relay.Condition{}
 	}
 	listEndpoints := func(names []string) (endpoints []string) {

@@ -76,6 +76,19 @@ func TestSlowNodeRelaysEveryProtocolUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestStarvedNodeIsAvoidedAndRelaysNothing(t *testing.T) {
+	starved, healthy := newFixture(t), newFixture(t)
+	starved.slowDown(healthy.server.URL)
+	waitUntil(t, "the node relays", starved.gateway.relay.IsRelaying)
+	starved.condition.Store(&peers.Condition{IsSlow: true, IsStarved: true, FasterPeers: []string{"node-2"}})
+	waitUntil(t, "the node stops relaying", func() bool { return !starved.gateway.relay.IsRelaying() })
+	starved.requireAvoided(t, true)
+	starved.requirePayment(t, "transfer")
+	if operations, _ := starved.node.takeOperations(); len(operations) != 1 {
+		t.Errorf("the starved node submitted %d operations, expected 1", len(operations))
+	}
+}
+
 func TestSlowNodeServesTheCallsAboveItsRelayRate(t *testing.T) {
 	slow, healthy := newFixture(t), newFixture(t)
 	slow.slowDown(healthy.server.URL)

@@ -4,8 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/replica"
 	"github.com/pollard-pay/pollard/internal/shard/store"
@@ -20,7 +24,29 @@ const (
 func (n *Node) GetCondition() *peers.Condition { return n.monitor.GetCondition() }
 
 func (n *Node) getReplicaCondition(id block.ShardID) replica.NodeCondition {
-	return replica.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: n.dispatcher.Status().HasProver(id)}
+	condition := n.monitor.GetCondition()
+	return replica.NodeCondition{
+		Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: n.dispatcher.Status().HasProver(id),
+		IsStarved: condition.IsStarved, DelaysReturn: id >= condition.FirstHeldShard,
+	}
+}
+
+func (n *Node) registerConditionMetrics() {
+	register := func(name, help string, get func(*wire.CpuLoad) float64) {
+		promauto.With(n.options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return get(n.GetCondition().Load) })
+	}
+	register("pollard_node_cpu_wait_seconds", "The recent mean wait of a task for a core.", func(load *wire.CpuLoad) float64 {
+		return (time.Duration(load.GetWaitMicros()) * time.Microsecond).Seconds()
+	})
+	register("pollard_node_spare_cores", "The CPU time that the node could use in addition, in cores.", func(load *wire.CpuLoad) float64 {
+		return float64(load.GetSpareCores())
+	})
+	register("pollard_node_starved", "1 while the node leaves its shards and callers to its peers for lack of CPU time.", func(load *wire.CpuLoad) float64 {
+		if load.GetIsStarved() {
+			return 1
+		}
+		return 0
+	})
 }
 
 // monitorDisk keeps diskLow current.

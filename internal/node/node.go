@@ -20,6 +20,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/congestion"
+	"github.com/pollard-pay/pollard/internal/platform/cpumeter"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -55,6 +56,8 @@ type Options struct {
 	Tuning       replica.Tuning
 	// CoreCount sizes the node's pools. It defaults to GOMAXPROCS.
 	CoreCount int
+	// MeasureCPU, if set, is the field of peers.Options.
+	MeasureCPU func() cpumeter.Usage
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
 	ReadSuspendedTime func() time.Duration
 	RecoveryHost      forcedrecovery.Host
@@ -135,11 +138,13 @@ func New(options Options) (*Node, error) {
 	n.monitor = peers.New(peers.Options{
 		Name: options.Name, Incarnation: n.incarnation, ShardCount: len(n.hosts), Loop: options.Runtime.NewLoop("monitor"), Network: options.Network,
 		Logger: options.Logger, ProbeChain: n.ordering.ReadIndex, IsChainElecting: n.ordering.IsElecting, GetStallTime: n.pool.GetStallTime,
-		OnChange: func(id block.ShardID) { n.hosts[id].postToReplica((*replica.Replica).HandlePeerChange) },
+		MeasureCPU: options.MeasureCPU,
+		OnChange:   func(id block.ShardID) { n.hosts[id].postToReplica((*replica.Replica).HandlePeerChange) },
 	})
 	n.uploader, n.replacer, n.participant = n.newUploader(), n.newReplacer(), n.newParticipant()
 	n.createRoutes()
 	n.monitorDisk()
+	n.registerConditionMetrics()
 	n.ordering.Start()
 	return n, nil
 }

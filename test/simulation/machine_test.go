@@ -134,6 +134,7 @@ func (s *simulation) startNode(m *machine, endpoint *simulator.Endpoint) (err er
 		OpenLocation: func(string) (objectstore.Store, error) { return objects, nil },
 		CoreCount:    drawElement(s.Scheduler, 4, 8), Name: m.name, Runtime: m.process, Network: endpoint, FS: m.disk.Mount(m.process), Directory: dataDirectory,
 		Genesis: s.genesis, Logger: s.logger.With("process", m.name), Tuning: s.shardTuning, RecoveryHost: m.buildRecoveryHost(),
+		MeasureCPU:  s.shareCores(m.process),
 		LoadGenesis: func(id block.ShardID) (*state.State, error) { return s.newGenesisState(id), nil },
 	})
 	if err == nil {

@@ -29,6 +29,8 @@ const (
 // parameters are what a seed decides before the cluster starts.
 type parameters struct {
 	shardCount, nodeCount, replicaCount, proverCount, workerCount int
+	// nodeCoreCount, unless 0, makes the loops of each node share so many cores.
+	nodeCoreCount int
 	// areProversPinned gives each shard one prover and no spare.
 	areProversPinned  bool
 	proofTime         time.Duration

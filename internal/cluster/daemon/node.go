@@ -16,6 +16,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/node"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/cpumeter"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -53,7 +54,7 @@ func (d *daemon) startNode() (*service, error) {
 		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.diskMonitor.WrapFS(d.data), Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
 		ReadReferences: table.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime, RecordConfig: changes.RecordConfig,
-		RecoveryHost: d.buildRecoveryHost(),
+		RecoveryHost: d.buildRecoveryHost(), MeasureCPU: cpumeter.New().Measure,
 	})
 	if err != nil {
 		return nil, err

@@ -34,7 +34,9 @@ type NodeHeartbeat struct {
 	// How long the sender's disk, links and orderers have lately taken at best.
 	LatencyMicros int64 `protobuf:"varint,4,opt,name=latency_micros,json=latencyMicros,proto3" json:"latency_micros,omitempty"`
 	// The shards that both nodes host, in ascending order. A replica whose loop is stuck is left out.
-	Replicas      []*ReplicaStatus `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []*ReplicaStatus `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Absent from release 5, whose nodes count as having no spare CPU time.
+	CpuLoad       *CpuLoad `protobuf:"bytes,9,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,94 @@ func (x *NodeHeartbeat) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *NodeHeartbeat) GetCpuLoad() *CpuLoad {
+	if x != nil {
+		return x.CpuLoad
+	}
+	return nil
+}
+
+// CpuLoad has a node's means of about the last half second.
+type CpuLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long a task waits for a core.
+	WaitMicros int64   `protobuf:"varint,1,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
+	UsedCores  float32 `protobuf:"fixed32,2,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
+	// What the node could use in addition.
+	SpareCores float32 `protobuf:"fixed32,3,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
+	// Whether the node has passed its shards and callers to its peers for lack of CPU time.
+	IsStarved bool `protobuf:"varint,4,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
+	// The mean of wait_micros over about 10 s.
+	TypicalWaitMicros int64 `protobuf:"varint,5,opt,name=typical_wait_micros,json=typicalWaitMicros,proto3" json:"typical_wait_micros,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CpuLoad) Reset() {
+	*x = CpuLoad{}
+	mi := &file_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CpuLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CpuLoad) ProtoMessage() {}
+
+func (x *CpuLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CpuLoad.ProtoReflect.Descriptor instead.
+func (*CpuLoad) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CpuLoad) GetWaitMicros() int64 {
+	if x != nil {
+		return x.WaitMicros
+	}
+	return 0
+}
+
+func (x *CpuLoad) GetUsedCores() float32 {
+	if x != nil {
+		return x.UsedCores
+	}
+	return 0
+}
+
+func (x *CpuLoad) GetSpareCores() float32 {
+	if x != nil {
+		return x.SpareCores
+	}
+	return 0
+}
+
+func (x *CpuLoad) GetIsStarved() bool {
+	if x != nil {
+		return x.IsStarved
+	}
+	return false
+}
+
+func (x *CpuLoad) GetTypicalWaitMicros() int64 {
+	if x != nil {
+		return x.TypicalWaitMicros
+	}
+	return 0
+}
+
 // ReplicaStatus is what a replica tells the other members of its shard.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -121,7 +211,7 @@ type ReplicaStatus struct {
 	TrustedEpoch uint64 `protobuf:"varint,6,opt,name=trusted_epoch,json=trustedEpoch,proto3" json:"trusted_epoch,omitempty"`
 	// Whether the sender could take over the shard.
 	Eligible bool `protobuf:"varint,7,opt,name=eligible,proto3" json:"eligible,omitempty"`
-	// Whether the sender is stopping, draining or short of disk space.
+	// Whether the sender is stopping, draining, starved of CPU time or short of disk space.
 	AvoidsLeading bool `protobuf:"varint,8,opt,name=avoids_leading,json=avoidsLeading,proto3" json:"avoids_leading,omitempty"`
 	LacksProver   bool `protobuf:"varint,9,opt,name=lacks_prover,json=lacksProver,proto3" json:"lacks_prover,omitempty"`
 	DiskLow       bool `protobuf:"varint,10,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
@@ -137,7 +227,8 @@ type ReplicaStatus struct {
 	Problem string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Unless 0, the sender's store began as a copy of the state after this block, and lacks the history up to it.
 	MissingHistoryNumber uint64 `protobuf:"varint,16,opt,name=missing_history_number,json=missingHistoryNumber,proto3" json:"missing_history_number,omitempty"`
-	// Whether any replica of the sender's node opens its store or replays blocks. Set from cluster version 5 on.
+	// Whether any replica of the sender's node opens its store or replays blocks, or the shard should not yet return after
+	// a starvation. Set from cluster version 5 on.
 	IsNodeCatchingUp bool `protobuf:"varint,17,opt,name=is_node_catching_up,json=isNodeCatchingUp,proto3" json:"is_node_catching_up,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -145,7 +236,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +248,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +261,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -308,7 +399,7 @@ type BlockBody struct {
 
 func (x *BlockBody) Reset() {
 	*x = BlockBody{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +411,7 @@ func (x *BlockBody) String() string {
 func (*BlockBody) ProtoMessage() {}
 
 func (x *BlockBody) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +424,7 @@ func (x *BlockBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockBody.ProtoReflect.Descriptor instead.
 func (*BlockBody) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BlockBody) GetShard() uint32 {
@@ -382,7 +473,7 @@ type AdoptedBlockRequest struct {
 
 func (x *AdoptedBlockRequest) Reset() {
 	*x = AdoptedBlockRequest{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +485,7 @@ func (x *AdoptedBlockRequest) String() string {
 func (*AdoptedBlockRequest) ProtoMessage() {}
 
 func (x *AdoptedBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +498,7 @@ func (x *AdoptedBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedBlockRequest.ProtoReflect.Descriptor instead.
 func (*AdoptedBlockRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdoptedBlockRequest) GetShard() uint32 {
@@ -437,7 +528,7 @@ type BodySaved struct {
 
 func (x *BodySaved) Reset() {
 	*x = BodySaved{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +540,7 @@ func (x *BodySaved) String() string {
 func (*BodySaved) ProtoMessage() {}
 
 func (x *BodySaved) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +553,7 @@ func (x *BodySaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodySaved.ProtoReflect.Descriptor instead.
 func (*BodySaved) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BodySaved) GetShard() uint32 {
@@ -505,7 +596,7 @@ type BodyRequest struct {
 
 func (x *BodyRequest) Reset() {
 	*x = BodyRequest{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +608,7 @@ func (x *BodyRequest) String() string {
 func (*BodyRequest) ProtoMessage() {}
 
 func (x *BodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +621,7 @@ func (x *BodyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyRequest.ProtoReflect.Descriptor instead.
 func (*BodyRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BodyRequest) GetShard() uint32 {
@@ -566,7 +657,7 @@ type BodyProbe struct {
 
 func (x *BodyProbe) Reset() {
 	*x = BodyProbe{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +669,7 @@ func (x *BodyProbe) String() string {
 func (*BodyProbe) ProtoMessage() {}
 
 func (x *BodyProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +682,7 @@ func (x *BodyProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyProbe.ProtoReflect.Descriptor instead.
 func (*BodyProbe) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BodyProbe) GetShard() uint32 {
@@ -628,7 +719,7 @@ type BulkProbeRequest struct {
 
 func (x *BulkProbeRequest) Reset() {
 	*x = BulkProbeRequest{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +731,7 @@ func (x *BulkProbeRequest) String() string {
 func (*BulkProbeRequest) ProtoMessage() {}
 
 func (x *BulkProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +744,7 @@ func (x *BulkProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkProbeRequest.ProtoReflect.Descriptor instead.
 func (*BulkProbeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BulkProbeRequest) GetShard() uint32 {
@@ -697,7 +788,7 @@ type BulkProbe struct {
 
 func (x *BulkProbe) Reset() {
 	*x = BulkProbe{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +800,7 @@ func (x *BulkProbe) String() string {
 func (*BulkProbe) ProtoMessage() {}
 
 func (x *BulkProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +813,7 @@ func (x *BulkProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkProbe.ProtoReflect.Descriptor instead.
 func (*BulkProbe) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BulkProbe) GetShard() uint32 {
@@ -765,7 +856,7 @@ type BulkProbeReply struct {
 
 func (x *BulkProbeReply) Reset() {
 	*x = BulkProbeReply{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +868,7 @@ func (x *BulkProbeReply) String() string {
 func (*BulkProbeReply) ProtoMessage() {}
 
 func (x *BulkProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +881,7 @@ func (x *BulkProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkProbeReply.ProtoReflect.Descriptor instead.
 func (*BulkProbeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BulkProbeReply) GetShard() uint32 {
@@ -824,7 +915,7 @@ type ForwardLossNotice struct {
 
 func (x *ForwardLossNotice) Reset() {
 	*x = ForwardLossNotice{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +927,7 @@ func (x *ForwardLossNotice) String() string {
 func (*ForwardLossNotice) ProtoMessage() {}
 
 func (x *ForwardLossNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +940,7 @@ func (x *ForwardLossNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLossNotice.ProtoReflect.Descriptor instead.
 func (*ForwardLossNotice) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForwardLossNotice) GetShard() uint32 {
@@ -870,7 +961,7 @@ type BodyArchived struct {
 
 func (x *BodyArchived) Reset() {
 	*x = BodyArchived{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +973,7 @@ func (x *BodyArchived) String() string {
 func (*BodyArchived) ProtoMessage() {}
 
 func (x *BodyArchived) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +986,7 @@ func (x *BodyArchived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyArchived.ProtoReflect.Descriptor instead.
 func (*BodyArchived) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BodyArchived) GetShard() uint32 {
@@ -933,7 +1024,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1036,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1049,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreChunkRequest) GetShard() uint32 {
@@ -1041,7 +1132,7 @@ type StoreChunk struct {
 
 func (x *StoreChunk) Reset() {
 	*x = StoreChunk{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1144,7 @@ func (x *StoreChunk) String() string {
 func (*StoreChunk) ProtoMessage() {}
 
 func (x *StoreChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1157,7 @@ func (x *StoreChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunk.ProtoReflect.Descriptor instead.
 func (*StoreChunk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreChunk) GetShard() uint32 {
@@ -1186,7 +1277,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1289,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1302,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForwardRequest) GetShard() uint32 {
@@ -1337,7 +1428,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1440,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1453,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForwardReply) GetShard() uint32 {
@@ -1433,7 +1524,7 @@ type EpochProbe struct {
 
 func (x *EpochProbe) Reset() {
 	*x = EpochProbe{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1536,7 @@ func (x *EpochProbe) String() string {
 func (*EpochProbe) ProtoMessage() {}
 
 func (x *EpochProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1549,7 @@ func (x *EpochProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochProbe.ProtoReflect.Descriptor instead.
 func (*EpochProbe) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochProbe) GetShard() uint32 {
@@ -1496,7 +1587,7 @@ type EpochProbeReply struct {
 
 func (x *EpochProbeReply) Reset() {
 	*x = EpochProbeReply{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1599,7 @@ func (x *EpochProbeReply) String() string {
 func (*EpochProbeReply) ProtoMessage() {}
 
 func (x *EpochProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1612,7 @@ func (x *EpochProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochProbeReply.ProtoReflect.Descriptor instead.
 func (*EpochProbeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochProbeReply) GetShard() uint32 {
@@ -1578,7 +1669,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1681,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1694,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRequest) GetShard() uint32 {
@@ -1674,7 +1765,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1777,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1790,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupReply) GetShard() uint32 {
@@ -1758,7 +1849,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1861,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1874,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryRequest) GetShard() uint32 {
@@ -1832,7 +1923,7 @@ type ReadCancellation struct {
 
 func (x *ReadCancellation) Reset() {
 	*x = ReadCancellation{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1935,7 @@ func (x *ReadCancellation) String() string {
 func (*ReadCancellation) ProtoMessage() {}
 
 func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1948,7 @@ func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCancellation.ProtoReflect.Descriptor instead.
 func (*ReadCancellation) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadCancellation) GetShard() uint32 {
@@ -1887,7 +1978,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1990,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2003,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QueryReply) GetShard() uint32 {
@@ -1954,7 +2045,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2057,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2070,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportRequest) GetId() uint64 {
@@ -2007,7 +2098,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2110,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2123,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportReply) GetId() uint64 {
@@ -2092,7 +2183,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2195,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2208,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -2273,7 +2364,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2376,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2389,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ActivityReport) GetFirstSecond() int64 {
@@ -2329,7 +2420,7 @@ type ActivitySecond struct {
 
 func (x *ActivitySecond) Reset() {
 	*x = ActivitySecond{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2432,7 @@ func (x *ActivitySecond) String() string {
 func (*ActivitySecond) ProtoMessage() {}
 
 func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2445,7 @@ func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySecond.ProtoReflect.Descriptor instead.
 func (*ActivitySecond) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ActivitySecond) GetSecond() int64 {
@@ -2396,7 +2487,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\fpollard.wire\x1a\vchain.proto\x1a\rhistory.proto\x1a\vquery.proto\"\xd3\x01\n" +
+	"\vshard.proto\x12\fpollard.wire\x1a\vchain.proto\x1a\rhistory.proto\x1a\vquery.proto\"\x85\x02\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vsend_micros\x18\x02 \x01(\x03R\n" +
@@ -2404,7 +2495,18 @@ const file_shard_proto_rawDesc = "" +
 	"\vecho_micros\x18\x03 \x01(\x03R\n" +
 	"echoMicros\x12%\n" +
 	"\x0elatency_micros\x18\x04 \x01(\x03R\rlatencyMicros\x127\n" +
-	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\xaf\x04\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\x120\n" +
+	"\bcpu_load\x18\t \x01(\v2\x15.pollard.wire.CpuLoadR\acpuLoad\"\xb9\x01\n" +
+	"\aCpuLoad\x12\x1f\n" +
+	"\vwait_micros\x18\x01 \x01(\x03R\n" +
+	"waitMicros\x12\x1d\n" +
+	"\n" +
+	"used_cores\x18\x02 \x01(\x02R\tusedCores\x12\x1f\n" +
+	"\vspare_cores\x18\x03 \x01(\x02R\n" +
+	"spareCores\x12\x1d\n" +
+	"\n" +
+	"is_starved\x18\x04 \x01(\bR\tisStarved\x12.\n" +
+	"\x13typical_wait_micros\x18\x05 \x01(\x03R\x11typicalWaitMicros\"\xaf\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2617,55 +2719,57 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_shard_proto_goTypes = []any{
 	(*NodeHeartbeat)(nil),       // 0: pollard.wire.NodeHeartbeat
-	(*ReplicaStatus)(nil),       // 1: pollard.wire.ReplicaStatus
-	(*BlockBody)(nil),           // 2: pollard.wire.BlockBody
-	(*AdoptedBlockRequest)(nil), // 3: pollard.wire.AdoptedBlockRequest
-	(*BodySaved)(nil),           // 4: pollard.wire.BodySaved
-	(*BodyRequest)(nil),         // 5: pollard.wire.BodyRequest
-	(*BodyProbe)(nil),           // 6: pollard.wire.BodyProbe
-	(*BulkProbeRequest)(nil),    // 7: pollard.wire.BulkProbeRequest
-	(*BulkProbe)(nil),           // 8: pollard.wire.BulkProbe
-	(*BulkProbeReply)(nil),      // 9: pollard.wire.BulkProbeReply
-	(*ForwardLossNotice)(nil),   // 10: pollard.wire.ForwardLossNotice
-	(*BodyArchived)(nil),        // 11: pollard.wire.BodyArchived
-	(*StoreChunkRequest)(nil),   // 12: pollard.wire.StoreChunkRequest
-	(*StoreChunk)(nil),          // 13: pollard.wire.StoreChunk
-	(*ForwardRequest)(nil),      // 14: pollard.wire.ForwardRequest
-	(*ForwardReply)(nil),        // 15: pollard.wire.ForwardReply
-	(*EpochProbe)(nil),          // 16: pollard.wire.EpochProbe
-	(*EpochProbeReply)(nil),     // 17: pollard.wire.EpochProbeReply
-	(*LookupRequest)(nil),       // 18: pollard.wire.LookupRequest
-	(*LookupReply)(nil),         // 19: pollard.wire.LookupReply
-	(*QueryRequest)(nil),        // 20: pollard.wire.QueryRequest
-	(*ReadCancellation)(nil),    // 21: pollard.wire.ReadCancellation
-	(*QueryReply)(nil),          // 22: pollard.wire.QueryReply
-	(*ReportRequest)(nil),       // 23: pollard.wire.ReportRequest
-	(*ReportReply)(nil),         // 24: pollard.wire.ReportReply
-	(*ReplicaReport)(nil),       // 25: pollard.wire.ReplicaReport
-	(*ActivityReport)(nil),      // 26: pollard.wire.ActivityReport
-	(*ActivitySecond)(nil),      // 27: pollard.wire.ActivitySecond
-	(*BlockList)(nil),           // 28: pollard.wire.BlockList
-	(*ShardQuery)(nil),          // 29: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),         // 30: pollard.wire.ShardAnswer
-	(*StorageReport)(nil),       // 31: pollard.wire.StorageReport
+	(*CpuLoad)(nil),             // 1: pollard.wire.CpuLoad
+	(*ReplicaStatus)(nil),       // 2: pollard.wire.ReplicaStatus
+	(*BlockBody)(nil),           // 3: pollard.wire.BlockBody
+	(*AdoptedBlockRequest)(nil), // 4: pollard.wire.AdoptedBlockRequest
+	(*BodySaved)(nil),           // 5: pollard.wire.BodySaved
+	(*BodyRequest)(nil),         // 6: pollard.wire.BodyRequest
+	(*BodyProbe)(nil),           // 7: pollard.wire.BodyProbe
+	(*BulkProbeRequest)(nil),    // 8: pollard.wire.BulkProbeRequest
+	(*BulkProbe)(nil),           // 9: pollard.wire.BulkProbe
+	(*BulkProbeReply)(nil),      // 10: pollard.wire.BulkProbeReply
+	(*ForwardLossNotice)(nil),   // 11: pollard.wire.ForwardLossNotice
+	(*BodyArchived)(nil),        // 12: pollard.wire.BodyArchived
+	(*StoreChunkRequest)(nil),   // 13: pollard.wire.StoreChunkRequest
+	(*StoreChunk)(nil),          // 14: pollard.wire.StoreChunk
+	(*ForwardRequest)(nil),      // 15: pollard.wire.ForwardRequest
+	(*ForwardReply)(nil),        // 16: pollard.wire.ForwardReply
+	(*EpochProbe)(nil),          // 17: pollard.wire.EpochProbe
+	(*EpochProbeReply)(nil),     // 18: pollard.wire.EpochProbeReply
+	(*LookupRequest)(nil),       // 19: pollard.wire.LookupRequest
+	(*LookupReply)(nil),         // 20: pollard.wire.LookupReply
+	(*QueryRequest)(nil),        // 21: pollard.wire.QueryRequest
+	(*ReadCancellation)(nil),    // 22: pollard.wire.ReadCancellation
+	(*QueryReply)(nil),          // 23: pollard.wire.QueryReply
+	(*ReportRequest)(nil),       // 24: pollard.wire.ReportRequest
+	(*ReportReply)(nil),         // 25: pollard.wire.ReportReply
+	(*ReplicaReport)(nil),       // 26: pollard.wire.ReplicaReport
+	(*ActivityReport)(nil),      // 27: pollard.wire.ActivityReport
+	(*ActivitySecond)(nil),      // 28: pollard.wire.ActivitySecond
+	(*BlockList)(nil),           // 29: pollard.wire.BlockList
+	(*ShardQuery)(nil),          // 30: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),         // 31: pollard.wire.ShardAnswer
+	(*StorageReport)(nil),       // 32: pollard.wire.StorageReport
 }
 var file_shard_proto_depIdxs = []int32{
-	1,  // 0: pollard.wire.NodeHeartbeat.replicas:type_name -> pollard.wire.ReplicaStatus
-	28, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
-	29, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
-	30, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
-	25, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
-	31, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
-	26, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
-	27, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: pollard.wire.NodeHeartbeat.replicas:type_name -> pollard.wire.ReplicaStatus
+	1,  // 1: pollard.wire.NodeHeartbeat.cpu_load:type_name -> pollard.wire.CpuLoad
+	29, // 2: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
+	30, // 3: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
+	31, // 4: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
+	26, // 5: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
+	32, // 6: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
+	27, // 7: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
+	28, // 8: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2676,14 +2780,14 @@ func file_shard_proto_init() {
 	file_chain_proto_init()
 	file_history_proto_init()
 	file_query_proto_init()
-	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

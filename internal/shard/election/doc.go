@@ -13,7 +13,7 @@
 //
 // # When a leader hands over
 //
-//   - It is stopping or draining, or its disk is nearly full.
+//   - It is stopping or draining, its disk is nearly full, or its node is starved of CPU time (see peers.Condition).
 //   - For about a second, its links, disk or orderers are far slower than another replica's, or it reaches no prover.
 //   - Its heartbeats pass but its large messages do not, so that a block lacks a majority of copies or a proposal gets no
 //     result.

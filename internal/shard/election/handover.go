@@ -82,7 +82,13 @@ func isFit(voter, own *peers.Member) bool {
 	if lacksProver := voter.Status.GetLacksProver(); lacksProver != own.Status.GetLacksProver() {
 		return isAvailable(voter) && !lacksProver
 	}
-	return isAvailable(voter) && !detector.IsOutlier((voter.Latency-voter.Allowance)*3/2, own.Latency)
+	latency := max(voter.Latency-voter.Allowance, voter.CPUDelay)
+	return isAvailable(voter) && !detector.IsOutlier(latency*3/2, max(own.Latency, own.CPUDelay))
+}
+
+// isFarFaster ignores what own's wait for a core explains. Only its node can tell whether the peers have room for that load.
+func isFarFaster(voter, own *peers.Member) bool {
+	return detector.IsOutlier(own.Latency-voter.Allowance-own.CPUDelay, max(voter.Latency, voter.CPUDelay))
 }
 
 func (e *Election) observeVoters(input *Input) {
@@ -103,7 +109,7 @@ func (e *Election) observeVoters(input *Input) {
 		switch {
 		case !isFit(voter, own):
 			current.fitTicks, current.betterTicks = 0, 0
-		case !detector.IsOutlier(own.Latency-voter.Allowance, voter.Latency) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
+		case !isFarFaster(voter, own) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
 			current.betterTicks = 0
 		}
 	}

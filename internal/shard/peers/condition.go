@@ -7,6 +7,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -21,11 +22,19 @@ type Condition struct {
 	// Latency is the highest of the node's lasting latencies: a read confirmed by the orderers, which includes an fsync of
 	// the node's position; the save of a body; the round trip to most peers; and a hung read or stuck loop.
 	Latency time.Duration
-	// IsSlow means that a peer has lately had a far lower Latency. It is false if all nodes are equally slow.
+	// CPUDelay is the part of Latency that the node's wait for a core can explain. Only IsStarved reacts to that part.
+	CPUDelay time.Duration
+	// IsSlow means that a peer has lately had a far lower Latency, or that IsStarved is set. It is false if all nodes are equally slow.
 	IsSlow bool
+	// IsStarved means that the node should lead no shard and get no calls, for lack of CPU time: see starvation.go.
+	IsStarved bool
+	// Load is what the heartbeats report, or nil.
+	Load *wire.CpuLoad
+	// FirstHeldShard is the lowest ID of a shard that should not yet return to the node after a starvation.
+	FirstHeldShard block.ShardID
 	// FasterPeers names the connected peers that are far faster, the fastest first.
 	FasterPeers []string
-	// ImpairedNodes names the monitored nodes that are silent or slow, which may include this one.
+	// ImpairedNodes names the monitored nodes that are silent, slow or starved, which may include this one.
 	ImpairedNodes []string
 }
 
@@ -45,12 +54,15 @@ func (m *Monitor) GetCondition() *Condition { return m.condition.Load() }
 
 func (m *Monitor) assessCondition() {
 	a, ticks := &m.assessor, m.ticks.Load()
-	condition := &Condition{Latency: max(m.measureChain(), m.measureLinks(), m.measureReplicas())}
+	condition := &Condition{
+		Latency: max(m.measureChain(), m.measureLinks(), m.measureReplicas()), CPUDelay: computeCPUDelay(m.cpu.report), Load: m.cpu.report,
+		IsStarved: m.cpu.starvation.isStarved, FirstHeldShard: m.cpu.starvation.findFirstHeldShard(m.readClock(), m.options.ShardCount),
+	}
 	// lowest is the latency of the fastest node. The allowance of a peer counts half, since IsOutlier doubles it.
 	lowest := condition.Latency
 	var connected []*remote
 	for _, current := range *m.remotes.Load() {
-		if state := current.state.Load(); state.isConnected {
+		if state := current.state.Load(); state.isConnected && !state.heartbeat.GetCpuLoad().GetIsStarved() {
 			connected, lowest = append(connected, current), min(lowest, state.getLatency()+state.allowance/2)
 		} else {
 			condition.ImpairedNodes = append(condition.ImpairedNodes, current.name)
@@ -63,7 +75,7 @@ func (m *Monitor) assessCondition() {
 		switch state := current.state.Load(); {
 		case detector.IsOutlier(state.getLatency()-state.allowance, lowest):
 			condition.ImpairedNodes = append(condition.ImpairedNodes, current.name)
-		case detector.IsOutlier(condition.Latency-state.allowance, state.getLatency()):
+		case detector.IsOutlier(condition.Latency-state.allowance-condition.CPUDelay, max(state.getLatency(), state.getCPUDelay())):
 			condition.FasterPeers = append(condition.FasterPeers, current.name)
 		}
 	}
@@ -72,10 +84,16 @@ func (m *Monitor) assessCondition() {
 		a.slowerTicks = 0
 	} else if a.slowerTicks >= slowTicks {
 		a.slowUntilTick = ticks + int64(recoveryTicks)
+	}
+	if a.slowerTicks >= slowTicks || condition.IsStarved {
 		condition.ImpairedNodes = append(condition.ImpairedNodes, m.options.Name)
 	}
-	condition.IsSlow = ticks < a.slowUntilTick
-	m.condition.Store(condition)
+	condition.IsSlow = ticks < a.slowUntilTick || condition.IsStarved
+	if previous := m.condition.Swap(condition); condition.IsStarved && !previous.IsStarved {
+		for shard := range m.publications {
+			m.options.OnChange(block.ShardID(shard))
+		}
+	}
 }
 
 // measureChain keeps one probe of the orderers in flight. A probe that hangs counts before it ends.

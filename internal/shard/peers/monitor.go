@@ -17,6 +17,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/cpumeter"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -47,7 +48,10 @@ type Options struct {
 	IsChainElecting func() bool
 	// GetStallTime returns for how long a disk read has hung, or 0.
 	GetStallTime func(now time.Time) time.Duration
-	// OnChange is called when a peer connects, disconnects or changes its vote for the shard. It must not block.
+	// MeasureCPU returns the usage since its previous call, and runs off the loop. If it is nil, each node has one idle core.
+	MeasureCPU func() cpumeter.Usage
+	// OnChange is called when a peer connects, disconnects or changes its vote for the shard, and when this node becomes
+	// starved. It must not block.
 	OnChange func(block.ShardID)
 }
 
@@ -61,6 +65,8 @@ type Member struct {
 	IsRecent bool
 	// Latency is that of the member's node: see Condition.
 	Latency time.Duration
+	// CPUDelay is the part of a Latency that its node's wait for a core can explain.
+	CPUDelay time.Duration
 	// RoundTrip is the time in which a heartbeat is echoed.
 	RoundTrip time.Duration
 	// Allowance is the difference between the member's Latency and this node's that their regions explain. Comparisons
@@ -82,6 +88,7 @@ type Monitor struct {
 	// The remaining fields belong to the loop.
 	readClock func() time.Duration
 	assessor  assessor
+	cpu       cpuAssessor
 }
 
 // publication is a local replica's newest status.
@@ -95,7 +102,7 @@ type publication struct {
 func New(options Options) *Monitor {
 	m := &Monitor{options: options, publications: make([]atomic.Pointer[publication], options.ShardCount), readClock: eventloop.NewElapsedClock(options.Loop)}
 	m.remotes.Store(new([]*remote))
-	m.condition.Store(new(Condition))
+	m.condition.Store(&Condition{FirstHeldShard: block.ShardID(options.ShardCount)})
 	eventloop.Repeat(options.Loop, heartbeatInterval, m.tick)
 	return m
 }
@@ -147,6 +154,7 @@ func (m *Monitor) GetMember(name string, shard block.ShardID) Member {
 	if current := m.findRemote(name); current != nil {
 		state := current.state.Load()
 		member.Incarnation, member.Latency, member.RoundTrip = state.heartbeat.GetIncarnation(), state.getLatency(), state.roundTrip
+		member.CPUDelay = state.getCPUDelay()
 		member.Allowance, member.Status = state.allowance, findStatus(state.heartbeat, shard)
 		member.IsConnected, member.IsRecent = state.isConnected && member.Status != nil, state.isRecent
 	}
@@ -215,6 +223,7 @@ func (m *Monitor) tick() bool {
 		}
 		current.publishState(m.options.OnChange)
 	}
+	m.assessCPU()
 	m.assessCondition()
 	m.sendHeartbeats()
 	return true
@@ -230,7 +239,7 @@ func (m *Monitor) sendHeartbeats() {
 	for _, recipient := range *m.remotes.Load() {
 		heartbeat := &wire.NodeHeartbeat{
 			Incarnation: m.options.Incarnation, SendMicros: now.Microseconds(), EchoMicros: recipient.computeEcho(now).Microseconds(),
-			LatencyMicros: m.GetCondition().Latency.Microseconds(), Replicas: make([]*wire.ReplicaStatus, 0, len(recipient.shards)),
+			CpuLoad: m.cpu.report, LatencyMicros: m.GetCondition().Latency.Microseconds(), Replicas: make([]*wire.ReplicaStatus, 0, len(recipient.shards)),
 		}
 		for _, shard := range recipient.shards {
 			if published := m.publications[shard].Load(); published != nil && !m.isStuck(published) {

@@ -45,6 +45,8 @@ func (s *remoteState) getLatency() time.Duration {
 	return time.Duration(s.heartbeat.GetLatencyMicros()) * time.Microsecond
 }
 
+func (s *remoteState) getCPUDelay() time.Duration { return computeCPUDelay(s.heartbeat.GetCpuLoad()) }
+
 func newRemote(name string) *remote {
 	silence := detector.Silence{MinTimeout: minSilenceTimeout, MaxTimeout: maxSilenceTimeout}
 	created := &remote{name: name, inbound: silence, mutual: silence}

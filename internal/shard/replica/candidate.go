@@ -119,9 +119,9 @@ func (c *candidate) newStatus() *wire.ReplicaStatus {
 		Shard: uint32(env.Shard), StoreId: storeID, Epoch: uint64(env.getStatus().Epoch), Number: uint64(tipNumber),
 		Leading: c.leadership.isLeading(), Successor: c.leadership.successor, RefusedHash: c.leadership.refusal.hash, Warm: c.standby.isWarm(),
 		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.leadership.isHalted(),
-		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.leadership.hasStalledRecently() || missingNumber > 0,
+		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || env.condition.IsStarved || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.leadership.hasStalledRecently() || missingNumber > 0,
 		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow, Problem: c.problem, MissingHistoryNumber: uint64(missingNumber),
-		IsNodeCatchingUp: env.isNodeCatchingUp() && chain.GetActiveVersion(env.view.Config) >= version.V5,
+		IsNodeCatchingUp: (env.isNodeCatchingUp() || env.condition.DelaysReturn) && chain.GetActiveVersion(env.view.Config) >= version.V5,
 	}
 }
 

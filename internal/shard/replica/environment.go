@@ -107,8 +107,9 @@ func (e *environment) receiveCredits(ordered *chain.OrderedBlock) {
 
 // refreshMembers reads the monitor. status is this replica's.
 func (e *environment) refreshMembers(status *wire.ReplicaStatus) {
+	condition := e.Monitor.GetCondition()
 	e.own = peers.Member{
-		Name: e.Name, Incarnation: e.Incarnation, IsConnected: true, IsRecent: true, Latency: e.Monitor.GetCondition().Latency, Status: status,
+		Name: e.Name, Incarnation: e.Incarnation, IsConnected: true, IsRecent: true, Latency: condition.Latency, CPUDelay: condition.CPUDelay, Status: status,
 	}
 	collect := func(members []peers.Member, names []string) []peers.Member {
 		for _, name := range names {

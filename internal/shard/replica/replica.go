@@ -44,6 +44,8 @@ type NodeCondition struct {
 	DiskLow  bool
 	// HasProver means that the node reaches a prover that serves the shard.
 	HasProver bool
+	// IsStarved means that the node lacks the CPU time to lead, and DelaysReturn that the shard should not yet return to it.
+	IsStarved, DelaysReturn bool
 }
 
 // Options configure a Replica.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cpumeter
+
+func listAllowedCores() map[int]bool { return nil }
