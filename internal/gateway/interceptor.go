@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -81,7 +80,7 @@ func (c requestConnection) MarkAuthenticated() { callserver.MarkAuthenticated(c.
 func (g *Gateway) RequireReadScope(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if _, err := g.authorizeRequest(request.Context(), request.Header.Get("Authorization"), request.URL.Path, access{auth.ScopeRead, admission.ClassLookup}); err != nil {
-			_ = connecthttp.NewErrorWriter().Write(writer, request, err) // The only error is a closed connection.
+			rpc.WriteError(writer, request, err)
 		} else {
 			handler.ServeHTTP(writer, request)
 		}

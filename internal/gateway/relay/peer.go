@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
@@ -72,7 +71,7 @@ func startPeer(endpoint string, transport http.RoundTripper, newTLSConfig func()
 		},
 		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
 			failure := connect.Errorf(connect.CodeUnavailable, "this node is slow, and relaying the call to %s failed: %v", endpoint, err)
-			_ = connecthttp.NewErrorWriter().Write(writer, request, failure) // The only error is a closed connection.
+			rpc.WriteError(writer, request, failure)
 		},
 	}
 	go func() {

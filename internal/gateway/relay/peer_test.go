@@ -1,14 +1,11 @@
 package relay
 
 import (
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
-
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 type failingTransport struct{}
@@ -20,17 +17,15 @@ type disconnectedWriter struct{ http.ResponseWriter }
 
 func (disconnectedWriter) Write([]byte) (int, error) { return 0, net.ErrClosed }
 
-func TestKnownBugFailedRelayOfAnAbandonedStreamDoesNotPanic(t *testing.T) {
+func TestFailedRelayOfAnAbandonedStreamDoesNotPanic(t *testing.T) {
 	p := startPeer("https://node-2", failingTransport{}, nil, slog.New(slog.DiscardHandler))
 	defer p.endCalls()
 	request := httptest.NewRequest(http.MethodPost, "/pollard.v1.LedgerService/SubmitTransfers", nil)
 	request.Header.Set("Content-Type", "application/connect+proto")
 	defer func() {
-		var err error
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the handler panicked: %v", cause)
+			t.Errorf("the handler panicked: %v", cause)
 		}
-		knownbug.ExpectFailure(t, "nil pointer dereference", err)
 	}()
 	p.newHandler(true).ServeHTTP(disconnectedWriter{httptest.NewRecorder()}, request)
 }
