@@ -29,7 +29,7 @@ const (
 	MaxBatchSize = receipt.MaxEncodedCount
 	// TickInterval is the resolution of timeouts and retries.
 	TickInterval = 25 * time.Millisecond
-	// cancellationInterval is the time between two checks of a submission that only waits for the chain.
+	// cancellationInterval is the time between two checks for the cancellation of a submission or of those in a watch.
 	cancellationInterval = time.Second
 	// firstRetryDelay is the least wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
 	// replica is not sent more work.
@@ -81,8 +81,8 @@ type Router struct {
 	lastID uint64
 
 	submissions schedule[*submission]
-	// abandonedCount submissions have timed out since the last call of pruneWatches.
-	abandonedCount int
+	// newSubmissions have arrived since the last tick. Most have their reply by the next, and so never need a visit.
+	newSubmissions []*submission
 	// unansweredCounts has an element for each caller that has used the shard.
 	unansweredCounts map[string]*int
 	// maxRetryDelay is the greatest since shortenRetries last limited the waits.

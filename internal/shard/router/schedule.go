@@ -24,16 +24,17 @@ type scheduled interface {
 	isFinished() bool
 }
 
-// schedule holds a router's requests of one kind, so that a tick reads only those with a deadline, a retry or a poll. Invariant:
-// between ticks, every unfinished request has a visitTime.
+// schedule holds a router's requests of one kind, so that a tick reads only those with a deadline, a retry or a poll.
 type schedule[T scheduled] struct {
 	// all are in the order of arrival, and include finished ones for a while.
 	all          []T
 	queue        timerqueue.Queue[T]
 	lastSequence uint64
+	// leastCount is the least length of all since it last had no finished request.
+	leastCount int
 }
 
-// addRequest must be followed by requestVisit.
+// addRequest does not request a visit.
 func (s *schedule[T]) addRequest(request T) {
 	s.lastSequence++
 	request.getScheduleEntry().sequence, s.all = s.lastSequence, append(s.all, request)
@@ -47,7 +48,7 @@ func (s *schedule[T]) requestVisit(request T, visitTime time.Time) {
 	}
 }
 
-// visitDue calls visit for each unfinished request that is due, in the order of arrival. visit must call requestVisit.
+// visitDue calls visit for each unfinished request that is due, in the order of arrival.
 func (s *schedule[T]) visitDue(now time.Time, visit func(T, time.Time)) {
 	due := slices.DeleteFunc(s.queue.PopDue(now), func(request T) bool {
 		entry := request.getScheduleEntry()
@@ -72,11 +73,13 @@ func (s *schedule[T]) removeFinished() {
 		clear(s.all[:1])
 		s.all = s.all[1:]
 	}
+	s.leastCount = min(s.leastCount, len(s.all))
 	switch {
 	case len(s.all) == 0:
 		s.queue = timerqueue.Queue[T]{}
-	case len(s.all) > 2*s.queue.Len():
+	case len(s.all) > 2*s.leastCount:
 		s.all = slices.DeleteFunc(s.all, T.isFinished)
+		s.leastCount = len(s.all)
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *Router) Submit(arrivalTime time.Time, operations []block.Operation, ind
 	if current.unfinishedCount > 0 {
 		r.submissions.addRequest(current)
 		r.maybeStartConfirming(current, now)
-		r.scheduleSubmission(current, now)
+		r.newSubmissions = append(r.newSubmissions, current)
 		r.StartTicking()
 	}
 }
@@ -274,13 +274,30 @@ func (s *submission) checkInterruption() (isHeld, isEnded bool) {
 	return isHeld, isEnded || s.options.Context != nil && s.options.Context.Err() != nil
 }
 
-// scheduleSubmission makes sure that a visit comes in time for the submission's deadline and retry.
-func (r *Router) scheduleSubmission(current *submission, now time.Time) {
-	visitTime := getEarlier(current.deadline, now.Add(cancellationInterval))
-	if !current.isConfirming {
-		visitTime = getEarlier(visitTime, current.confirmationTime)
+// isInterrupted does not poll a recent submission that has its replies. That soon ends, whether or not it is cancelled.
+func (s *submission) isInterrupted(now time.Time) bool {
+	if s.unansweredCount == 0 && now.Sub(s.startTime) < cancellationInterval {
+		return false
 	}
+	_, isEnded := s.checkInterruption()
+	return isEnded
+}
+
+// getDueTime returns when the submission next needs a visit for another reason than a retry.
+func (s *submission) getDueTime() time.Time {
+	if s.isConfirming {
+		return s.deadline
+	}
+	return getEarlier(s.deadline, s.confirmationTime)
+}
+
+// scheduleSubmission makes sure that a visit comes in time for the submission's due time and retry.
+func (r *Router) scheduleSubmission(current *submission, now time.Time) {
+	dueTime, pollTime := current.getDueTime(), now.Add(cancellationInterval)
+	visitTime := getEarlier(dueTime, pollTime)
 	switch {
+	case current.unansweredCount == 0 && dueTime.After(pollTime):
+		return // It is in a watch, whose next review is at pollTime or earlier.
 	case current.unansweredCount == 0:
 	case current.retryTime.IsZero():
 		visitTime = now
@@ -299,24 +316,23 @@ func (r *Router) isQueuedAtLeader(current *submission, now time.Time) bool {
 
 // tickSubmissions handles timeouts, retries and cancellations.
 func (r *Router) tickSubmissions(now time.Time) {
+	for _, current := range r.newSubmissions {
+		r.scheduleSubmission(current, current.startTime)
+	}
+	clear(r.newSubmissions)
+	r.newSubmissions = r.newSubmissions[:0]
+	r.reviewWatches(now)
 	r.submissions.visitDue(now, r.visitSubmission)
-	if r.abandonedCount > len(r.submissions.all)/2 {
-		r.abandonedCount = 0
-		r.pruneWatches()
+	if len(r.submissions.all) == 0 {
+		r.watches = nil
 	}
 }
 
 func (r *Router) visitSubmission(current *submission, now time.Time) {
 	r.maybeStartConfirming(current, now)
-	// Most visits are for the retry of a forward that has its reply. Such a submission soon ends, whether or not it is cancelled.
-	isEnded := !now.Before(current.deadline)
-	if !isEnded && (current.unansweredCount > 0 || now.Sub(current.startTime) >= cancellationInterval) {
-		_, isEnded = current.checkInterruption()
-	}
 	switch {
-	case isEnded:
+	case !now.Before(current.deadline) || current.isInterrupted(now):
 		r.abandonSubmission(current, receipt.RefusalUnavailable)
-		r.abandonedCount++
 	case current.unansweredCount == 0 || now.Before(current.retryTime):
 	case r.isQueuedAtLeader(current, now):
 		current.retryTime = now.Add(firstRetryDelay)

@@ -11,11 +11,20 @@ import (
 
 // watch holds the submissions that wait for one block. One start of one process leads an epoch, and it
 // seals each number once, so epoch and number identify the block as well as its hash does.
+//
+// A submission that only waits for the chain has no timer until shortly before its due time, so its wait costs no CPU time.
+// The review of its watches schedules it. See journal/cost-of-a-waiting-call.md.
 type watch struct {
 	epoch       block.Epoch
 	number      block.Number
 	submissions []*submission
 	isFetching  bool
+	// dueTime is at most that of any of the submissions.
+	dueTime time.Time
+	// reviewTime is zero, or cancellationInterval after the last review.
+	reviewTime time.Time
+	// reviewCount selects the submission that a review polls.
+	reviewCount int
 }
 
 func (r *Router) watchBlock(current *submission, epoch block.Epoch, number block.Number) {
@@ -23,11 +32,12 @@ func (r *Router) watchBlock(current *submission, epoch block.Epoch, number block
 		if existing.epoch == epoch && existing.number == number {
 			if existing.submissions[len(existing.submissions)-1] != current {
 				existing.submissions = append(existing.submissions, current)
+				existing.dueTime = getEarlier(existing.dueTime, current.getDueTime())
 			}
 			return
 		}
 	}
-	r.watches = append(r.watches, &watch{epoch: epoch, number: number, submissions: []*submission{current}})
+	r.watches = append(r.watches, &watch{epoch: epoch, number: number, submissions: []*submission{current}, dueTime: current.getDueTime()})
 }
 
 // resolveWatches ends the watches on the number of an ordered entry of the shard.
@@ -108,10 +118,34 @@ func (r *Router) endWatch(ended *watch, height block.Height) {
 	}
 }
 
-// pruneWatches forgets the submissions that have timed out.
-func (r *Router) pruneWatches() {
+// reviewWatches schedules the watched submissions that are due soon or have ended, and forgets the finished ones.
+func (r *Router) reviewWatches(now time.Time) {
 	r.watches = slices.DeleteFunc(r.watches, func(current *watch) bool {
-		current.submissions = slices.DeleteFunc(current.submissions, (*submission).isFinished)
+		if now.Before(current.reviewTime) {
+			return false
+		}
+		current.reviewTime = now.Add(cancellationInterval)
+		// The greater the share of cancelled submissions, the sooner one of them is polled. Until then they only hold memory.
+		polled := current.submissions[current.reviewCount%len(current.submissions)]
+		current.reviewCount++
+		if hasEnded := polled.isFinished() || polled.isInterrupted(now); hasEnded || !current.dueTime.After(current.reviewTime) {
+			r.scheduleWatched(current, now, hasEnded)
+		}
 		return len(current.submissions) == 0
 	})
+}
+
+// scheduleWatched reads each submission of reviewed, and also polls it if shouldPoll is set.
+func (r *Router) scheduleWatched(reviewed *watch, now time.Time, shouldPoll bool) {
+	reviewed.submissions = slices.DeleteFunc(reviewed.submissions, (*submission).isFinished)
+	for index, current := range reviewed.submissions {
+		if dueTime := current.getDueTime(); index == 0 || dueTime.Before(reviewed.dueTime) {
+			reviewed.dueTime = dueTime
+		}
+		if shouldPoll && current.isInterrupted(now) {
+			r.submissions.requestVisit(current, now)
+		} else {
+			r.scheduleSubmission(current, now)
+		}
+	}
 }
