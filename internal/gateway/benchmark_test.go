@@ -39,7 +39,7 @@ func (s *benchmarkServer) Shed(refusal *callserver.Refusal) {
 }
 
 func (*benchmarkServer) MarkAuthenticated()                      {}
-func (*benchmarkServer) DropBody()                               {}
+func (*benchmarkServer) DropRequest()                            {}
 func (*benchmarkServer) SetDeadline(time.Time)                   {}
 func (s *benchmarkServer) ReadBody(receiver callserver.Receiver) { s.receiver = receiver }
 func (s *benchmarkServer) Respond(response callserver.Response)  { s.status = response.Status }

@@ -30,7 +30,7 @@ type serverCall interface {
 	IsExcess() bool
 	MarkAuthenticated()
 	ReadBody(callserver.Receiver)
-	DropBody()
+	DropRequest()
 	SetDeadline(time.Time)
 	Respond(callserver.Response)
 	Shed(*callserver.Refusal)

@@ -136,7 +136,7 @@ func (c *simulatedCall) requireOpen() {
 	}
 }
 
-func (c *simulatedCall) DropBody() {
+func (c *simulatedCall) DropRequest() {
 	c.requireOpen()
 	c.isDropped = true
 }

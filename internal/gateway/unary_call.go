@@ -87,6 +87,7 @@ func (c *unaryCall) ReceiveBody(body []byte) {
 		c.refuse(context.DeadlineExceeded)
 	case c.policy.startInline != nil && len(message) <= admission.SmallRequestBytes && c.policy.startInline(c, message):
 		c.state = stateServing
+		c.transport.DropRequest()
 	default:
 		c.startGoroutine(message)
 	}
@@ -162,7 +163,7 @@ func (c *unaryCall) complete(response any, err error) {
 // refuse fails a call that has no handler.
 func (c *unaryCall) refuse(err error) {
 	c.err = err
-	c.transport.DropBody()
+	c.transport.DropRequest()
 	c.finish()
 }
 

@@ -15,12 +15,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const (
-	// A pooled call keeps buffers of up to maxRetainedBytes, and lists of up to maxRetainedFields.
-	maxRetainedBytes  = 4 << 10
-	maxRetainedFields = 32
-)
-
 // headersTooLarge is the body of the status 431.
 var headersTooLarge = fmt.Sprintf("the request's headers are larger than the limit of %d bytes", maxHeaderBytes)
 
@@ -55,7 +49,7 @@ func (r *Response) getContentLength() int64 {
 type Receiver interface {
 	// ReserveBody precedes the buffering of byteCount more bytes. The receiver limits the body by answering the call.
 	ReserveBody(byteCount int)
-	// ReceiveBody gets the whole body, which is valid until ReleaseCall. The server keeps no reference to a body above 4 KiB.
+	// ReceiveBody gets the whole body, which is valid until DropRequest or ReleaseCall. The server keeps no reference to a body above 4 KiB.
 	ReceiveBody(body []byte)
 	// CancelCall reports ErrCanceled, at most once and with no body after it, or ErrDeadlineExceeded. The call still needs its
 	// answer. It can be concurrent with a Respond on another goroutine.
@@ -100,8 +94,10 @@ type Call struct {
 	isBodyDropped   bool
 	startTime       time.Time
 	// receiveWindow is how many more bytes of the body the peer may send.
-	receiveWindow    int
+	receiveWindow int
+	// deadlinePosition counts from 1 in deadlineBucket, or in the loop's heap if that is nil. It is 0 without a deadline.
 	deadlinePosition int
+	deadlineBucket   *deadlineBucket
 
 	phase responsePhase
 	// blockTime is when output began to wait for the peer, or zero.
@@ -129,6 +125,8 @@ type output struct {
 	isLast bool
 	// storage is reused for data.
 	storage []byte
+	// pooled is nil, or the owner of the memory of header, trailer and storage.
+	pooled *responseBuffers
 }
 
 // http2Stream is the state of a call on an HTTP/2 connection.
@@ -152,31 +150,17 @@ func newCall(c *connection, protoMajor int) *Call {
 	call := callPool.Get().(*Call)
 	c.loop.pacer.countCall(&c.pacingWindowNumber)
 	call.connection, call.ProtoMajor, call.ContentLength = c, protoMajor, -1
+	call.Header = c.loop.requestBuffers.headers.pop()
 	call.startTime, call.receiveWindow = c.loop.now, c.loop.options.StreamWindowBytes
 	return call
 }
 
 func (c *Call) recycle() {
 	c.connection.loop.pacer.openCallCount--
-	header, body := recycleFields(c.Header), recycleBytes(c.body)
-	spare := output{header: recycleFields(c.output.header), trailer: recycleFields(c.output.trailer), storage: recycleBytes(c.output.storage)}
-	*c = Call{Header: header, body: body, output: spare}
+	c.connection.loop.requestBuffers.takeBuffers(c)
+	c.output.releaseBuffers()
+	*c = Call{}
 	callPool.Put(c)
-}
-
-func recycleFields(fields []Field) []Field {
-	if cap(fields) > maxRetainedFields {
-		return nil
-	}
-	clear(fields)
-	return fields[:0]
-}
-
-func recycleBytes(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBytes {
-		return nil
-	}
-	return buffer[:0]
 }
 
 // GetHeader returns the first value of the header with the lower-case name, or "".
@@ -201,9 +185,15 @@ func (c *Call) ReadBody(receiver Receiver) {
 	c.connection.protocol.requestBody(c)
 }
 
-// DropBody frees the buffered body and discards the rest, without a further ReserveBody or ReceiveBody. An HTTP/2 peer
-// gets no more window for it. Only the loop may call it, after ReadBody.
-func (c *Call) DropBody() { c.body, c.isBodyDropped = nil, true }
+// DropRequest frees the buffered body and discards the rest, without a further ReserveBody or ReceiveBody. An HTTP/2 peer gets no
+// more window for it. The owner must not read Header afterwards. Only the loop may call it, after ReadBody.
+func (c *Call) DropRequest() {
+	// The response to an unfinished request depends on its header "expect".
+	if c.hasRequestEnded {
+		c.connection.loop.requestBuffers.takeBuffers(c)
+	}
+	c.body, c.isBodyDropped = nil, true
+}
 
 // SetDeadline replaces the time at which the receiver gets ErrDeadlineExceeded. Only the loop may call it, after ReadBody.
 func (c *Call) SetDeadline(deadline time.Time) { c.connection.loop.deadlines.setDeadline(c, deadline) }
@@ -215,6 +205,7 @@ func (c *Call) Respond(response Response) {
 		panic("callserver: a call was answered twice")
 	}
 	o := &c.output
+	o.acquireBuffers()
 	o.status, o.contentLength, o.isLast = response.Status, response.getContentLength(), true
 	o.header, o.trailer = append(o.header, response.Header...), append(o.trailer, response.Trailer...)
 	o.storage = append(o.storage, response.Body...)
@@ -253,6 +244,9 @@ func (c *Call) receiveData(data []byte) {
 
 // appendBody doubles the buffer, up to the announced length. The smaller steps of append would copy a large body five times.
 func (c *Call) appendBody(data []byte) {
+	if c.body == nil {
+		c.body = c.connection.loop.requestBuffers.bodies.pop()
+	}
 	if size := len(c.body) + len(data); size > cap(c.body) {
 		capacity := max(size, 2*cap(c.body))
 		if c.ContentLength >= 0 {

@@ -120,6 +120,7 @@ func (c testClient) post(path string, body io.Reader) (testResponse, error) {
 //	/handover does so during the body's second part, or after the body
 //	/hold     sends the receiver to held after the body
 //	/deadline is /hold with a deadline
+//	/drop     refuses at once, after DropRequest
 //	/large    answers with largeBody
 //	/short    answers with the start of largeBody
 //	/excess   answers with IsExcess
@@ -172,6 +173,10 @@ func (o *testOwner) StartCall(call *Call) {
 		if call.Path == "/deadline" {
 			call.SetDeadline(time.Now().Add(time.Hour))
 			call.SetDeadline(time.Now().Add(shortTimeout))
+		}
+		if call.Path == "/drop" {
+			call.DropRequest()
+			call.Respond(Response{Status: http.StatusTooManyRequests})
 		}
 	}
 }

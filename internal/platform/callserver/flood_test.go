@@ -130,7 +130,7 @@ func (s *testServer) requireEmpty(t testing.TB) {
 		waitUntil(t, "the loop counts no call", func() bool {
 			isEmpty := make(chan bool)
 			loop.Post(func() {
-				isEmpty <- loop.pacer.openCallCount == 0 && loop.heldBytes == [heldKindCount]int{} && len(loop.deadlines)+len(loop.shedding)+loop.shedStreamCount == 0
+				isEmpty <- loop.pacer.openCallCount == 0 && loop.heldBytes == [heldKindCount]int{} && len(loop.deadlines.near)+len(loop.deadlines.buckets)+len(loop.shedding)+loop.shedStreamCount == 0
 			})
 			return <-isEmpty
 		})

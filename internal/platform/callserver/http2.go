@@ -56,6 +56,8 @@ type http2Protocol struct {
 
 	// streams has the calls that are not detached.
 	streams map[uint32]*Call
+	// timedStreams has those of them that may wait for the peer. The others wait only for their owners, so no sweep reads them.
+	timedStreams map[uint32]*Call
 	// callCount and headerBytes also include the detached calls that their owners still have.
 	callCount, headerBytes int
 	heldBytes              [heldKindCount]int
@@ -81,7 +83,7 @@ type http2Protocol struct {
 
 func newHTTP2Protocol(c *connection) *http2Protocol {
 	p := &http2Protocol{
-		connection: c, streams: map[uint32]*Call{}, readTime: c.loop.now, idleTime: c.loop.now,
+		connection: c, streams: map[uint32]*Call{}, timedStreams: map[uint32]*Call{}, readTime: c.loop.now, idleTime: c.loop.now,
 		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes, receiveWindow: connectionWindowBytes,
 	}
 	p.framer = http2.NewFramer(c, &p.frameReader)
@@ -251,6 +253,9 @@ func (p *http2Protocol) endRequest(call *Call) error {
 	if call.ContentLength >= 0 && call.receivedBytes != call.ContentLength {
 		return http2.StreamError{StreamID: call.stream.id, Code: http2.ErrCodeProtocol}
 	}
+	if call.blockTime.IsZero() {
+		delete(p.timedStreams, call.stream.id)
+	}
 	call.endRequest()
 	if call.phase == phaseEnded {
 		p.removeStream(call, nil)
@@ -369,8 +374,16 @@ func (p *http2Protocol) cancelStream(streamID uint32, cause error) {
 	}
 }
 
+func (p *http2Protocol) addStream(call *Call) {
+	p.streams[call.stream.id] = call
+	if !call.hasRequestEnded {
+		p.timedStreams[call.stream.id] = call
+	}
+}
+
 func (p *http2Protocol) removeStream(call *Call, cause error) {
 	delete(p.streams, call.stream.id)
+	delete(p.timedStreams, call.stream.id)
 	p.dequeueCall(call)
 	call.detach(cause)
 	p.checkIdle()
@@ -430,7 +443,7 @@ func (p *http2Protocol) sendFinalGoAway() {
 func (p *http2Protocol) checkTimeouts() {
 	c, options := p.connection, p.connection.loop.options
 	p.settingCount = 0
-	for _, call := range p.streams {
+	for _, call := range p.timedStreams {
 		if c.hasExpired(call.stream.lingerTime, lingerTimeout) {
 			p.resetStream(call.stream.id, http2.ErrCodeNo, nil)
 		} else {

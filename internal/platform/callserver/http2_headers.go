@@ -189,7 +189,7 @@ func (p *http2Protocol) startStream(block *headerBlock) error {
 		call.recycle()
 		return nil
 	}
-	p.streams[block.streamID] = call
+	p.addStream(call)
 	p.countCall(call)
 	if block.endsStream {
 		return p.endRequest(call)

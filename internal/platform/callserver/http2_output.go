@@ -50,7 +50,7 @@ func (p *http2Protocol) sendOutput(call *Call) {
 func (p *http2Protocol) writeData(call *Call) bool {
 	for o := &call.output; len(o.data) > 0; {
 		if call.stream.sendWindow <= 0 {
-			call.markBlocked()
+			p.markBlocked(call)
 			return false
 		} else if p.sendWindow <= 0 || p.connection.getRoom() <= 0 {
 			p.queueCall(call)
@@ -95,8 +95,13 @@ func (p *http2Protocol) discardData(call *Call, byteCount int) {
 	p.returnStreamWindow(call, 0)
 }
 
-func (p *http2Protocol) queueCall(call *Call) {
+func (p *http2Protocol) markBlocked(call *Call) {
 	call.markBlocked()
+	p.timedStreams[call.stream.id] = call
+}
+
+func (p *http2Protocol) queueCall(call *Call) {
+	p.markBlocked(call)
 	call.stream.waiting = p.waiting.PushBack(call)
 }
 

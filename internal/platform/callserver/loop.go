@@ -51,7 +51,7 @@ type Loop struct {
 	// deferred are the connections that have input to process without an event of the poller, and dirty are those to flush.
 	deferred, dirty, spareConnections []*connection
 	releases                          []release
-	deadlines                         deadlineHeap
+	deadlines                         deadlineQueue
 	now, nextSweepTime                time.Time
 	pacer                             pacer
 	batchBytes                        int
@@ -66,6 +66,7 @@ type Loop struct {
 	// rawBuffer holds one read from a socket, and plainBuffer its decrypted form.
 	rawBuffer, plainBuffer []byte
 	queueMeter             queueMeter
+	requestBuffers         requestBuffers
 	headerBuffer           [1 << 10]byte
 	fieldEncoder           *fieldEncoder
 	http1Parser            http1Parser
@@ -92,7 +93,7 @@ func newLoop(options *Options) (*Loop, error) {
 		return nil, err
 	}
 	l := &Loop{options: options, poller: poller, now: time.Now(), rawBuffer: make([]byte, readBytes), plainBuffer: make([]byte, 0, 2*readBytes)}
-	l.fieldEncoder = newFieldEncoder()
+	l.fieldEncoder, l.deadlines.buckets = newFieldEncoder(), map[int64]*deadlineBucket{}
 	l.handler = options.NewHandler(l)
 	return l, nil
 }

@@ -186,7 +186,7 @@ func (p *http2Protocol) writeRefusal(stream *shedStream) bool {
 	if !stream.hasRequestEnded || int64(len(body)) > p.initialSendWindow {
 		call := newCall(p.connection, 2)
 		call.stream, call.hasRequestEnded = http2Stream{id: stream.id, sendWindow: p.initialSendWindow}, stream.hasRequestEnded
-		p.streams[stream.id] = call
+		p.addStream(call)
 		p.countCall(call)
 		call.Respond(refusal.Response)
 		return true
