@@ -86,6 +86,15 @@ type pacedCall struct {
 
 // trackCall returns the callback that replaces deliver. The caller queues the operations, and then calls requestRelease.
 func (p *submissionPacer) trackCall(operationCount int, deliver func([]receipt.Update)) func([]receipt.Update) {
+	// This is the common case, in one object instead of two.
+	if operationCount == 1 {
+		return func(updates []receipt.Update) {
+			if len(updates) > 0 && updates[len(updates)-1].Last {
+				p.finishCall()
+			}
+			deliver(updates)
+		}
+	}
 	call := &pacedCall{owner: p, deliver: deliver}
 	call.openCount.Store(int32(operationCount))
 	return call.handleUpdates
@@ -99,11 +108,15 @@ func (c *pacedCall) handleUpdates(updates []receipt.Update) {
 		}
 	}
 	if lastCount > 0 && c.openCount.Add(-lastCount) == 0 {
-		c.owner.mutex.Lock()
-		c.owner.pacer.FinishCall()
-		c.owner.mutex.Unlock()
+		c.owner.finishCall()
 	}
 	c.deliver(updates)
+}
+
+func (p *submissionPacer) finishCall() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pacer.FinishCall()
 }
 
 // requestRelease starts the queued calls at the latest interval after the previous release.

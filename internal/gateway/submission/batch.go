@@ -78,40 +78,6 @@ func admitOperations(ctx context.Context, callerErr error, count int, extendPref
 	}
 }
 
-// tally summarizes the updates of one delivery.
-type tally struct {
-	// lastCount is the number of operations that the updates complete.
-	lastCount int
-	waste     admission.WastedWork
-}
-
-// submitOperations routes admitted operations. deliver is called concurrently. It must not block or keep updates.
-func (s *Service) submitOperations(ctx context.Context, operations []block.Operation, options receipt.Options, deliver func([]receipt.Update, tally)) {
-	s.submittedCount.Add(float64(len(operations)))
-	admission.AdjustOpenOperations(ctx, len(operations))
-	arrivalHeight := s.ledger.Chain.View().Height
-	options.Caller, options.Context, options.CheckFence = auth.GetCaller(ctx).Name, ctx, s.ledger.NewFenceCheck()
-	deliverCounted := func(updates []receipt.Update) {
-		var counts tally
-		for index := range updates {
-			if update := &updates[index]; update.Last {
-				counts.lastCount++
-				if update.Status == receipt.StatusRefused {
-					counts.waste.RefusedCount++
-				} else if update.Status.IsOrdered() && update.Height <= arrivalHeight {
-					counts.waste.ResentCount++
-				}
-			}
-		}
-		admission.AdjustOpenOperations(ctx, -counts.lastCount)
-		deliver(updates, counts)
-	}
-	deadline := time.Now().Add(options.Timeout)
-	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
-		deliverCounted(s.withholdClosureFailures(ctx, deadline, operations, updates, deliverCounted))
-	})
-}
-
 // runBatch is the body of every unary call that submits operations. field names elements in an error.
 func runBatch[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
 	parse func(T, *block.Operation) error,

@@ -1,23 +1,19 @@
 package submission
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
-// withholdClosureFailures returns the updates that show no closure. It passes the others to deliver once their closures are
-// confirmed, or as unknown at deadline.
-func (s *Service) withholdClosureFailures(ctx context.Context, deadline time.Time, operations []block.Operation, updates []receipt.Update,
-	deliver func([]receipt.Update),
-) []receipt.Update {
+// withholdClosureFailures returns the updates that show no closure. It delivers the others once their closures are
+// confirmed, or as unknown at the deadline.
+func (b *routedBatch) withholdClosureFailures(updates []receipt.Update) []receipt.Update {
 	showsClosure := func(update *receipt.Update) bool {
-		return update.MayShowClosure() && update.GetClosedAccount(operations[update.Index].From) != 0
+		return update.MayShowClosure() && update.GetClosedAccount(b.operations[update.Index].From) != 0
 	}
 	var withheld []receipt.Update
 	for index := range updates {
@@ -30,9 +26,9 @@ func (s *Service) withholdClosureFailures(ctx context.Context, deadline time.Tim
 	}
 	var failures reads.ClosureFailures
 	for index := range withheld {
-		failures.AddReceipt(operations[withheld[index].Index].From, &withheld[index].Receipt)
+		failures.AddReceipt(b.operations[withheld[index].Index].From, &withheld[index].Receipt)
 	}
-	options := backend.NewReadOptions(ctx, min(time.Until(deadline), reads.MaxTimeoutWithClosures))
-	s.ledger.Reader.HideClosureFailures(&failures, options, func() { deliver(withheld) })
+	options := backend.NewReadOptions(b.ctx, min(time.Until(b.deadline), reads.MaxTimeoutWithClosures))
+	b.service.ledger.Reader.HideClosureFailures(&failures, options, func() { b.deliverUpdates(withheld) })
 	return slices.DeleteFunc(slices.Clone(updates), func(update receipt.Update) bool { return showsClosure(&update) })
 }

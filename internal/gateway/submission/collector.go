@@ -17,37 +17,54 @@ type Collector struct {
 	// Timeout ends before the caller's deadline. The node answers within it, unless one of its loops is blocked.
 	Timeout time.Duration
 
+	routed routedBatch
+	// singleAnswer is the memory of answers for one operation.
+	singleAnswer [1]receipt.Receipt
+
 	mutex sync.Mutex
-	// done is nil once it has been called. answers and waste then belong to it.
-	done      func([]receipt.Receipt, admission.WastedWork)
+	// handler is nil once it has been called. answers and waste then belong to it.
+	handler   answerHandler
 	answers   []receipt.Receipt
 	openCount int
 	waste     admission.WastedWork
 }
 
-// startCollector submits operations. It calls done once, on any goroutine, with an answer for each.
-func (s *Service) startCollector(ctx context.Context, operations []block.Operation, wait receipt.Wait, done func([]receipt.Receipt, admission.WastedWork)) *Collector {
-	answers := make([]receipt.Receipt, len(operations))
+// answerHandler takes the result of a Collector.
+type answerHandler interface {
+	handleAnswers([]receipt.Receipt, admission.WastedWork)
+}
+
+// completionSignal is closed once a Collector has its result.
+type completionSignal chan struct{}
+
+func (s completionSignal) handleAnswers([]receipt.Receipt, admission.WastedWork) { close(s) }
+
+// startCollector submits operations for c, which has only its handler. It calls that once, on any goroutine, with an answer for each.
+func (s *Service) startCollector(ctx context.Context, c *Collector, operations []block.Operation, wait receipt.Wait) {
+	c.answers = c.singleAnswer[:]
+	if len(operations) != 1 {
+		c.answers = make([]receipt.Receipt, len(operations))
+	}
 	for index := range operations {
-		answers[index] = receipt.Receipt{Status: receipt.StatusUnknown, Shard: operations[index].Shard(s.ledger.ShardCount)}
+		c.answers[index] = receipt.Receipt{Status: receipt.StatusUnknown, Shard: operations[index].Shard(s.ledger.ShardCount)}
 	}
 	timeout, margin := defaultSubmitTimeout, rpc.MaxDeadlineMargin
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = rpc.ComputeTimeout(ctx, maxSubmitTimeout)
 		margin = min(margin, time.Until(deadline)-timeout)
 	}
-	c := &Collector{Timeout: timeout + margin/4, done: done, answers: answers, openCount: len(operations)}
+	c.Timeout, c.openCount = timeout+margin/4, len(operations)
 	options := newOptions(ctx, wait, timeout)
 	if operations[0].Kind == block.KindCancel && auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
 		options.TreasuryOnly = false // The token may force a debit of any account, so it may also cancel one.
 	}
-	s.submitOperations(ctx, operations, options, c.recordUpdates)
-	return c
+	c.routed = routedBatch{service: s, ctx: ctx, operations: operations, recorder: c}
+	c.routed.submitOperations(options)
 }
 
 func (c *Collector) recordUpdates(updates []receipt.Update, counts tally) {
 	c.mutex.Lock()
-	if c.done != nil {
+	if c.handler != nil {
 		for index := range updates {
 			c.answers[updates[index].Index] = updates[index].Receipt
 		}
@@ -64,18 +81,19 @@ func (c *Collector) recordUpdates(updates []receipt.Update, counts tally) {
 // Stop ends the call with the answers so far. The others are unknown. It never blocks, and may be repeated.
 func (c *Collector) Stop() {
 	c.mutex.Lock()
-	done := c.done
-	c.done = nil
+	handler := c.handler
+	c.handler = nil
 	c.mutex.Unlock()
-	if done != nil {
-		done(c.answers, c.waste)
+	if handler != nil {
+		handler.handleAnswers(c.answers, c.waste)
 	}
 }
 
 // collectAnswers submits operations and returns their answers before the caller's deadline.
 func (s *Service) collectAnswers(ctx context.Context, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.WastedWork) {
-	complete := make(chan struct{})
-	c := s.startCollector(ctx, operations, wait, func([]receipt.Receipt, admission.WastedWork) { close(complete) })
+	complete := make(completionSignal)
+	c := &Collector{handler: complete}
+	s.startCollector(ctx, c, operations, wait)
 	timer := time.NewTimer(c.Timeout)
 	defer timer.Stop()
 	select {

@@ -64,23 +64,43 @@ func (s *Service) StartCreateTransfers(ctx context.Context, request *pollardv1.C
 		return nil, false
 	}
 	b, operations := admitBatch(ctx, s, transfers, s.newTransferParser(ctx, transfers), auth.CheckCaller(ctx), false)
-	finish := func(answers []receipt.Receipt, waste admission.WastedWork) {
-		done(&pollardv1.CreateTransfersResponse{Receipts: finishBatch(ctx, &b, answers, waste)}, nil)
-	}
+	call := &transferCall{batch: b, respond: done}
 	if len(operations) == 0 {
-		finish(nil, admission.WastedWork{})
+		call.sendReceipts(ctx, nil, admission.WastedWork{})
 		return nil, true
 	}
-	return s.startCollector(ctx, operations, wait, func(answers []receipt.Receipt, waste admission.WastedWork) {
-		if !s.ledger.MayBeFenced() {
-			finish(answers, waste)
-			return
-		}
-		go func() {
-			s.hideFencedAnswers(ctx, answers)
-			finish(answers, waste)
-		}()
-	}), true
+	if len(operations) == 1 {
+		call.batch.Keys, call.batch.Indexes = append(call.singleKey[:0], b.Keys...), append(call.singleIndex[:0], b.Indexes...)
+	}
+	call.collector.handler = call
+	s.startCollector(ctx, &call.collector, operations, wait)
+	return &call.collector, true
+}
+
+// transferCall is a call of StartCreateTransfers in progress.
+type transferCall struct {
+	collector Collector
+	batch     convert.Batch
+	respond   func(*pollardv1.CreateTransfersResponse, error)
+	// singleKey and singleIndex are the memory of the lists of batch for one operation.
+	singleKey   [1]block.Key
+	singleIndex [1]uint32
+}
+
+func (c *transferCall) handleAnswers(answers []receipt.Receipt, waste admission.WastedWork) {
+	s, ctx := c.collector.routed.service, c.collector.routed.ctx
+	if !s.ledger.MayBeFenced() {
+		c.sendReceipts(ctx, answers, waste)
+		return
+	}
+	go func() {
+		s.hideFencedAnswers(ctx, answers)
+		c.sendReceipts(ctx, answers, waste)
+	}()
+}
+
+func (c *transferCall) sendReceipts(ctx context.Context, answers []receipt.Receipt, waste admission.WastedWork) {
+	c.respond(&pollardv1.CreateTransfersResponse{Receipts: finishBatch(ctx, &c.batch, answers, waste)}, nil)
 }
 
 // CancelTransfers implements pollard.v1.LedgerService.

@@ -121,11 +121,12 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 			s.queueGroup(ctx, current, nil, tally{len(current.Refusals), admission.WastedWork{RefusedCount: len(current.Refusals)}})
 		}
 		if len(operations) > 0 {
-			s.service.submitOperations(ctx, operations, options, func(updates []receipt.Update, counts tally) {
+			recorder := recorderFunc(func(updates []receipt.Update, counts tally) {
 				if len(updates) > 0 {
 					s.queueGroup(ctx, current, updates, counts)
 				}
 			})
+			(&routedBatch{service: s.service, ctx: ctx, operations: operations, recorder: recorder}).submitOperations(options)
 		}
 	}
 }
