@@ -1,0 +1,43 @@
+# The cost of a waiting call
+
+## Problem
+
+With 3 s proofs, [the brief's peak](brief-size.md) keeps about 400,000 single calls open. In a profile of one node on separate machines, `Router.tickSubmissions` took 9%, background marking 11% and write
+barriers 5%. A call that waits does nothing, so a payment should cost the same CPU time at every proof time.
+
+## Method
+
+Three nodes with `GOMAXPROCS=8`, five orderers and two generators shared 10 cores of a busy virtual machine. 64 shards, 16 million accounts, TLS, single JSON payments without reads, and **provers that slept**, with one worker for each shard.
+Cores are those of the three nodes together. Shares are from one node's profile of 20 to 24 s.
+
+## Where the time went
+
+54,000 payments a second at 3 s proofs, which is about 100,000 open calls on each node.
+
+| Part | Cause | Before | Without the scans, and with the headroom |
+| --- | --- | --- | --- |
+| The router's ticks | Each submission had a timer for its retry, and then one each second to poll its context | 3.9% | 1.4% |
+| The server's sweep | It read every HTTP/2 stream twice a second | 2.3% | Below 0.5% |
+| The server's deadlines | The oldest call is the heap's root, so each answer wrote to 15 other calls | 1.6% | 0.7% |
+| Background marking | A call kept about 20 objects and 3 KB, and the collector ran as often as without them | 8.7% | 4.1% |
+| Cores | | 5.87 | 4.78; 4.72 at 0.2 s proofs |
+
+The leader has no state for an answered call, and nothing is resent while it waits for its proof.
+
+## Changes
+
+- **A block's watch stands for its submissions.** It knows their earliest due time, and hands them to the timers a second before that. A submission is first scheduled at the tick after its arrival, when most have their reply.
+- **A watch polls one of its submissions each second,** and all only if that one has ended. A cancelled call has its answer at once in any case. The router only keeps its memory longer, at most until the block is ordered or the deadline.
+- **The sweep reads only streams that wait for their peer,** and a deadline enters the heap only in its last two seconds.
+- **The collector's headroom is eight times the live memory with pointers,** up to an eighth of the budget. Marking is then a constant share of allocation. It costs memory: a node had 2.7 GB resident instead of 1.9.
+- **A waiting call keeps no buffers, and half as many objects.** The next request reuses them from the cache.
+
+| Option | Why not |
+| --- | --- |
+| One timer for each submission, at its deadline | The router's queue cannot remove an entry, so each finished submission would stay in memory for 15 s |
+| Tell the router about each cancellation | Every caller of `Submit` would need a handle for each shard's part, only to free memory sooner |
+| Headroom from `/gc/scan/heap` at each tick | That includes the garbage since the last collection, so with a factor above 1 the goal would never be reached |
+
+**A mistake on the way.** The first version also freed the headers of a refused request. The response of HTTP/1.1 reads `Expect` from them, to decide whether the connection can go on. No test noticed.
+
+**Tests.** The router's `watch_test.go`, the server's `deadlines_test.go` and `call_buffers_test.go`, and `TestGCHeadroomOfANodeGrowsWithItsMarkedHeapWithinTheBudget`.
