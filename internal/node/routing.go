@@ -34,6 +34,7 @@ const (
 type routingLoop struct {
 	*chainLoop
 	routers   []*router.Router
+	receipts  router.ReceiptQueue
 	isTicking bool
 
 	// New submissions wait apart from the loop's other tasks, and callers take turns.
@@ -71,8 +72,8 @@ func (n *Node) createRoutes() {
 			Name: n.options.Name, Incarnation: n.incarnation, Shard: block.ShardID(shard), Loop: loop, Network: n.network,
 			Chain: n.ordering, Heights: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking, Meter: n.forwardMeter,
 			GetStepDelay: n.ordering.GetStepDelay, ListImpairedNodes: func() []string { return n.monitor.GetCondition().ImpairedNodes },
-			ReadConfirmedView: n.readConfirmedView,
-			OnOverload:        func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
+			ReadConfirmedView: n.readConfirmedView, Receipts: &loop.receipts,
+			OnOverload: func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
 		})
 		loop.routers, n.routes = append(loop.routers, created), append(n.routes, route{loop, created})
 	}

@@ -54,6 +54,7 @@ func (r *Router) canJoinBatch(current *submission, operationCount int) bool {
 
 // FlushForwards sends the forwards that wait for others, and their probe. It must be called at the end of each task that has called the router.
 func (r *Router) FlushForwards() {
+	r.Receipts.finishTask()
 	r.maybeProbeReplicas()
 	batch := &r.batch
 	if batch.request == nil {

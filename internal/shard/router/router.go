@@ -63,6 +63,8 @@ type Options struct {
 	Meter *congestion.Meter
 	// Heights, if set, gets each final height before a caller does.
 	Heights HeightRecorder
+	// Receipts, if set, is shared with the other routers of Loop.
+	Receipts *ReceiptQueue
 }
 
 // HeightRecorder has those methods of client.Client.
@@ -127,6 +129,9 @@ type Router struct {
 
 // New returns a router. It holds requests until the first update of the chain.
 func New(options Options) *Router {
+	if options.Receipts == nil {
+		options.Receipts = new(ReceiptQueue)
+	}
 	return &Router{
 		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1, completedIDs: make(map[readSource]uint64),
 		forwards: make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
@@ -247,6 +252,7 @@ func (r *Router) ApplyUpdate(update *client.Update) {
 		}
 	}
 	if r.status.Epoch != previous.Epoch {
+		r.reportAllOrdered()
 		r.checkWatches()
 		now := r.Loop.Now()
 		for _, current := range r.submissions.all {

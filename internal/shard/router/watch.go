@@ -47,9 +47,9 @@ func (r *Router) resolveWatches(entry *block.Entry) {
 			return false
 		}
 		if current.epoch == entry.Header.Epoch {
-			r.endWatch(current, entry.Height)
+			r.reportOrdered(current, entry.Height)
 		} else {
-			r.endWatch(current, 0)
+			r.reportDropped(current)
 		}
 		return true
 	})
@@ -64,7 +64,7 @@ func (r *Router) checkWatches() {
 			return false
 		}
 		if r.status.IsExcluded(current.epoch, current.number) || r.isAboveSeal(current.number) {
-			r.endWatch(current, 0)
+			r.reportDropped(current)
 			return true
 		}
 		return false
@@ -95,10 +95,15 @@ func (r *Router) fetchEntry(current *watch) {
 	})
 }
 
-// endWatch reports that the block was ordered at height, or was dropped if height is 0.
-func (r *Router) endWatch(ended *watch, height block.Height) {
+func (r *Router) reportDropped(dropped *watch) {
+	r.reportAllOrdered()
+	r.reportOutcome(dropped, dropped.submissions, 0)
+}
+
+// reportOutcome tells submissions that the block of ended was ordered at height, or was dropped if height is 0.
+func (r *Router) reportOutcome(ended *watch, submissions []*submission, height block.Height) {
 	dropped := r.newDroppedReceipt(ended.epoch)
-	for _, current := range ended.submissions {
+	for _, current := range submissions {
 		for position := range current.slots {
 			switch slot := &current.slots[position]; {
 			case slot.state != slotPending || slot.pending.Epoch != ended.epoch || slot.pending.Number != ended.number:
