@@ -32,6 +32,8 @@ The leader has no state for an answered call, and nothing is resent while it wai
 - **The collector's headroom is eight times the live memory with pointers,** up to an eighth of the budget. Marking is then a constant share of allocation. It costs memory: a node had 2.7 GB resident instead of 1.9.
 - **A waiting call keeps no buffers, and half as many objects.** The next request reuses them from the cache.
 
+The last change by itself took 48,000 payments a second from 4.60 to 3.77 cores in one pair of runs, which is more than the profile explains. A waiting call holds 1.8 KB instead of 3.3.
+
 | Option | Why not |
 | --- | --- |
 | One timer for each submission, at its deadline | The router's queue cannot remove an entry, so each finished submission would stay in memory for 15 s |
@@ -40,4 +42,20 @@ The leader has no state for an answered call, and nothing is resent while it wai
 
 **A mistake on the way.** The first version also freed the headers of a refused request. The response of HTTP/1.1 reads `Expect` from them, to decide whether the connection can go on. No test noticed.
 
-**Tests.** The router's `watch_test.go`, the server's `deadlines_test.go` and `call_buffers_test.go`, and `TestGCHeadroomOfANodeGrowsWithItsMarkedHeapWithinTheBudget`.
+## The burst of final receipts
+
+Mean CPU time hid a second problem. When provers are scarce, a proof covers 12 blocks, and all 64 shards' proofs ended within the same 250 ms: at 48,000 payments a second, 145,000 became final at once, every 3 s. A routing loop
+answered all of its share in one task, at 5 µs each, and reads waited behind that. It now answers 256 submissions in a task, and posts the rest (`router/receipt_queue.go`). Before a resend it answers all of that shard,
+since a submission that still awaits an ordered block would hold back its dropped operations, and later ones would overtake them.
+
+30,000 payments and 20,000 reads a second at 3 s proofs, alternately:
+
+| | Cores | Balance p90; p99 in the node, ms | Balance p99 at the caller, ms |
+| --- | --- | --- | --- |
+| Before | 4.70 | 64; 512 | 491 |
+| With the changes above | 3.95, 4.29 | 32; 128, twice | 296, 397 |
+| And 256 submissions in a task | 3.85, 4.17 | 16; 80 and 20; 100 | 213, 277 |
+
+The rest is the burst itself: its commits, answers and callers saturate the 10 cores for a moment.
+
+**Tests.** The router's `watch_test.go` and `receipt_queue_test.go`, the server's `deadlines_test.go` and `call_buffers_test.go`, and `TestGCHeadroomOfANodeGrowsWithItsMarkedHeapWithinTheBudget`.
