@@ -73,6 +73,7 @@ func (n *Node) monitorDisk() {
 // replica could take. The node keeps serving. The caller sets its own timeout.
 func (n *Node) Drain(done func()) {
 	n.stopping.Store(true)
+	n.monitor.SetStopping()
 	mapReplicas(n, (*replica.Replica).IsHandingOver, func(results []bool) {
 		if slices.Contains(results, true) {
 			n.loop.AfterFunc(drainPollInterval, func() { n.Drain(done) })

@@ -21,7 +21,7 @@ var timeoutPattern = regexp.MustCompile(`(?m)^time=(\S+) .*msg="a peer's heartbe
 // A busy test machine can stall a process for longer than the heartbeat timeout. That is a fault which the test did not inject,
 // so the drops of an epoch are only logged if its leader was still running, and was deposed at the time of such a timeout.
 // A leader that resigns or exits must drop nothing. In test/simulation, TestDrainDropsNothing has no stall and no exception, and
-// TestKnownBugShortStallDuringADrainDropsNothing has the stall.
+// TestStallDuringADrainDropsNothing has stalls below the limit of a second.
 func (c *Cluster) RequireNoDrops(t testing.TB, droppedCounts map[history.ShardEpoch]int) {
 	t.Helper()
 	logs := c.readLogs()

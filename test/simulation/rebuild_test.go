@@ -11,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -133,8 +136,17 @@ func TestShardWithoutAMajorityDoesNotWaitForASlowCopy(t *testing.T) {
 	restart := s.crash(s.nodes[1])
 	lookups := s.payWithReferences(5)
 	s.setSlowdown(slowdown{linkDelay: 100 * time.Millisecond})
+	// The copy's source must survive the crash, so an attempt to copy from node-1 gets no answer.
+	isCopying := false
+	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		if _, isRequest := message.(*wire.StoreChunkRequest); isRequest {
+			isCopying = to != s.nodes[0].name
+			return isCopying
+		}
+		return s.observeMessage(from, to, message)
+	}
 	restart()
-	s.runUntil(time.Minute, func() bool { return s.coverage["copying a peer's store"] > 0 })
+	s.runUntil(time.Minute, func() bool { return isCopying })
 	s.runFor(2 * time.Second)
 	s.crash(s.nodes[0])
 	s.requireLastReceipts(s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4)), receipt.StatusFinal, receipt.RefusalNone)

@@ -1,17 +1,15 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
-// The heartbeat timeout of a healthy cluster is between these two. Followers cannot tell a longer stall from a failure.
-const toleratedStall, shortStall = 50 * time.Millisecond, 200 * time.Millisecond
+// The heartbeat timeout of a healthy cluster is between the first two. The third is tolerated only after others, or in a planned change.
+const toleratedStall, shortStall, longStall = 50 * time.Millisecond, 200 * time.Millisecond, 900 * time.Millisecond
 
 // stallLeaderWithOpenBlock pauses shard 0's leader just after it has accepted a transfer, and returns that transfer's last receipt.
 func (s *scenario) stallLeaderWithOpenBlock(duration time.Duration) receipt.Update {
@@ -31,36 +29,44 @@ func (s *scenario) getEpoch(shard block.ShardID) block.Epoch {
 	return s.nodes[2].node.Ordering().View().Shards[shard].Epoch
 }
 
-func TestKnownBugShortStallDuringADrainDropsNothing(t *testing.T) {
+func TestStallDuringADrainDropsNothing(t *testing.T) {
 	t.Parallel()
-	stallDuringDrain := func(duration time.Duration) error {
+	for _, duration := range []time.Duration{toleratedStall, shortStall, longStall} {
 		s := startScenario(t)
 		// This node leads shard 1, and shard 0 keeps a majority without it.
 		s.nodes[1].node.Drain(func() {})
 		if last := s.stallLeaderWithOpenBlock(duration); last.Status != receipt.StatusFinal {
-			return fmt.Errorf("after a stall of %s, an accepted transfer is %s, expected final", duration, last.Status)
+			t.Errorf("after a stall of %s, an accepted transfer is %s, expected final", duration, last.Status)
 		}
-		return nil
 	}
-	if err := stallDuringDrain(toleratedStall); err != nil {
-		t.Error(err)
-	}
-	knownbug.ExpectFailure(t, "an accepted transfer is dropped", stallDuringDrain(shortStall))
 }
 
-func TestKnownBugShortStallCausesNoElection(t *testing.T) {
+func TestShortStallCausesNoElection(t *testing.T) {
 	t.Parallel()
-	stall := func(duration time.Duration) error {
+	for _, duration := range []time.Duration{toleratedStall, shortStall} {
 		s := startScenario(t)
 		before := s.getEpoch(0)
 		s.stallLeaderWithOpenBlock(duration)
 		if after := s.getEpoch(0); after != before {
-			return fmt.Errorf("after a stall of %s, the epoch is %d, expected %d", duration, after, before)
+			t.Errorf("after a stall of %s, the epoch is %d, expected %d", duration, after, before)
 		}
-		return nil
 	}
-	if err := stall(toleratedStall); err != nil {
-		t.Error(err)
+}
+
+func TestStoppingLeaderWaitsForAStalledSuccessor(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	resume := s.pause(s.nodes[1:]...)
+	s.runFor(shortStall)
+	isDrained := false
+	s.nodes[0].node.Drain(func() { isDrained = true })
+	s.runFor(longStall - shortStall)
+	if isDrained {
+		t.Fatal("the node may exit while it leads a shard, expected it to wait for its followers")
 	}
-	knownbug.ExpectFailure(t, "the epoch is", stall(shortStall))
+	resume()
+	s.runUntil(time.Minute, func() bool { return isDrained })
+	if epoch := s.getEpoch(0); epoch != 2 {
+		t.Errorf("the epoch after the drain is %d, expected 2", epoch)
+	}
 }

@@ -36,6 +36,8 @@ func (n directNetwork) SendBulk(to string, message proto.Message) { n.Send(to, m
 
 func (directNetwork) GetBulkProgress(string) wire.BulkProgress { return wire.BulkProgress{} }
 
+func (directNetwork) CountAcknowledgedBytes(string) uint64 { return 0 }
+
 // shardLoad builds the blocks of one shard. Each consumes the shard's whole inbox.
 type shardLoad struct {
 	shard  block.ShardID

@@ -11,6 +11,8 @@ import (
 const (
 	// gapHalfLife is the time in which the memory of a long gap halves.
 	gapHalfLife = 15 * time.Second
+	// stallHalfLife is that time for GetLongestStall.
+	stallHalfLife = 2 * time.Minute
 	// maxOutageDoublingCount lets repeated outages widen a timeout to 64 times MinTimeout.
 	maxOutageDoublingCount = 7
 )
@@ -27,6 +29,8 @@ type Silence struct {
 	elapsed    time.Duration
 	// peakGap is the longest recent gap, which decays.
 	peakGap time.Duration
+	// peakStall is the longest recent gap above MinTimeout, which decays more slowly.
+	peakStall time.Duration
 	// recoveryTime counts down from the end of an outage. While connections are reopened, old messages arrive before
 	// new ones, and the gap between them says nothing about the peer's jitter.
 	recoveryTime time.Duration
@@ -39,12 +43,16 @@ type Silence struct {
 func (s *Silence) Tick(interval time.Duration) {
 	s.elapsed += interval
 	s.peakGap -= time.Duration(0.7 * float64(s.peakGap) * float64(interval) / float64(gapHalfLife))
+	s.peakStall -= time.Duration(0.7 * float64(s.peakStall) * float64(interval) / float64(stallHalfLife))
 }
 
 // Observe records a message from the peer.
 func (s *Silence) Observe() {
 	if s.isObserved {
 		s.countOutage()
+		if s.recoveryTime <= 0 && s.elapsed > s.MinTimeout && s.elapsed <= s.MaxTimeout {
+			s.peakStall = max(s.peakStall, s.elapsed)
+		}
 	}
 	switch {
 	case !s.isObserved:
@@ -111,5 +119,13 @@ func (s *Silence) GetTimeout() time.Duration {
 	return max(min(2*s.peakGap, s.MaxTimeout), s.MinTimeout, s.widenedTimeout)
 }
 
+// GetLongestStall returns the longest gap between MinTimeout and MaxTimeout, halved for each stallHalfLife since.
+func (s *Silence) GetLongestStall() time.Duration { return s.peakStall }
+
+// IsHeardWithin reports whether the last message is at most timeout old, and Expire was not called after it.
+func (s *Silence) IsHeardWithin(timeout time.Duration) bool {
+	return s.isObserved && s.elapsed <= timeout
+}
+
 // IsSilent reports whether the timeout has passed since the last message.
-func (s *Silence) IsSilent() bool { return !s.isObserved || s.elapsed > s.GetTimeout() }
+func (s *Silence) IsSilent() bool { return !s.IsHeardWithin(s.GetTimeout()) }

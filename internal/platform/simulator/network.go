@@ -43,6 +43,8 @@ type Network struct {
 	traceHash    uint32
 	// idleTimes has the time at which each link of BulkRates has carried its queue.
 	idleTimes map[string]time.Duration
+	// acknowledgedBytes counts the messages of Send that have reached a running host which can answer.
+	acknowledgedBytes map[link]uint64
 }
 
 type link struct{ from, to string }
@@ -67,7 +69,7 @@ func (s *Scheduler) NewNetwork() *Network {
 	return &Network{
 		MinLatency: 100 * time.Microsecond, MaxLatency: 500 * time.Microsecond, MaxDelay: time.Second, scheduler: s,
 		SendDelays: map[string]time.Duration{}, BulkRates: map[string]int{}, idleTimes: map[string]time.Duration{},
-		endpoints: map[string]*Endpoint{}, blockCounts: map[link]int{}, lastArrivals: map[connection]time.Duration{},
+		endpoints: map[string]*Endpoint{}, blockCounts: map[link]int{}, lastArrivals: map[connection]time.Duration{}, acknowledgedBytes: map[link]uint64{},
 	}
 }
 
@@ -125,6 +127,19 @@ func (e *Endpoint) GetBulkProgress(name string) wire.BulkProgress {
 	return wire.BulkProgress{IsSending: isInFlight(e.peer.Name, name), IsReceiving: isInFlight(name, e.peer.Name)}
 }
 
+// CountAcknowledgedBytes implements wire.Network. The host of a paused process acknowledges, and that of a suspended or killed one does not.
+func (e *Endpoint) CountAcknowledgedBytes(name string) uint64 {
+	return e.network.acknowledgedBytes[link{e.peer.Name, name}]
+}
+
+func (n *Network) acknowledgeBytes(route connection, byteCount int) {
+	receiver := n.endpoints[route.to]
+	isHostRunning := receiver != nil && !receiver.process.isStopped && receiver.process.suspendedAt == nil
+	if isHostRunning && !route.isBulk && n.blockCounts[link{route.to, route.from}] == 0 {
+		n.acknowledgedBytes[route.link] += uint64(byteCount)
+	}
+}
+
 func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 	if e.process.isStopped {
 		return
@@ -160,7 +175,10 @@ func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 	arrival := max(scheduler.now+latency, network.lastArrivals[route])
 	network.lastArrivals[route] = arrival
 	delay := arrival - scheduler.now
-	deliver := func() { network.deliver(e.peer, to, message.ProtoReflect().New().Interface(), encoded) }
+	deliver := func() {
+		network.acknowledgeBytes(route, len(encoded))
+		network.deliver(e.peer, to, message.ProtoReflect().New().Interface(), encoded)
+	}
 	if scheduler.DrawBool(network.DuplicateProbability) {
 		scheduler.AfterFunc(delay+scheduler.DrawDuration(0, network.MaxDelay), deliver)
 	}

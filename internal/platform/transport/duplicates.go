@@ -27,6 +27,7 @@ type reachedInstance struct {
 	identity
 	id         uint64
 	address    string
+	socket     net.Conn
 	helloTime  time.Time
 	disconnect func(cause error)
 }

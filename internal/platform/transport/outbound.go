@@ -194,7 +194,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	}
 	// Sending does not wait for the recipient's Hello, since the recipient checks the versions too.
 	t.startGoroutine(func() {
-		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, disconnect: cancel}, timed)
+		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, socket: socket, disconnect: cancel}, timed)
 		q.backoff.noteError(err)
 		cancel(err)
 	})

@@ -31,3 +31,11 @@ func (t *Transport) GetBulkProgress(name string) wire.BulkProgress {
 	target := t.getPeer(name)
 	return wire.BulkProgress{IsSending: target.bulk.acknowledgements.hasRecentProgress(), IsReceiving: target.bulkReads.hasRecentProgress()}
 }
+
+// CountAcknowledgedBytes implements wire.Network.
+func (t *Transport) CountAcknowledgedBytes(name string) uint64 {
+	if reached := t.getPeer(name).control.reached.Load(); reached != nil {
+		return readAcknowledgedBytes(reached.socket)
+	}
+	return 0
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"runtime"
 	"testing"
 	"time"
 
@@ -43,4 +44,28 @@ func TestBulkProgressEndsWithTheConnection(t *testing.T) {
 		}
 		receiver.Close()
 	}
+}
+
+func TestAcknowledgedBytesGrowUntilTheConnectionEnds(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the acknowledged bytes")
+	}
+	authority := newAuthority(t)
+	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+	sendUntil := func(isExpected func(byteCount uint64) bool) {
+		t.Helper()
+		for deadline := time.Now().Add(testTimeout); !isExpected(sender.CountAcknowledgedBytes("node-2")); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the count of acknowledged bytes stays at %d", sender.CountAcknowledgedBytes("node-2"))
+			}
+			sender.Send("node-2", &wire.NodeHeartbeat{})
+		}
+	}
+	var firstCount uint64
+	sendUntil(func(byteCount uint64) bool { firstCount = byteCount; return byteCount > 0 })
+	sendUntil(func(byteCount uint64) bool { return byteCount > firstCount })
+	receiver.Close()
+	sendUntil(func(byteCount uint64) bool { return byteCount == 0 })
 }

@@ -32,6 +32,9 @@ type Network interface {
 	SendBulk(to string, message proto.Message)
 	// GetBulkProgress tells a slow link to the named peer from one that carries no bulk data.
 	GetBulkProgress(name string) BulkProgress
+	// CountAcknowledgedBytes returns how much of the open connection of Send the named peer's kernel has acknowledged, or 0 if
+	// that is unknown. It also grows while the peer's process does not run.
+	CountAcknowledgedBytes(name string) uint64
 }
 
 // BulkProgress describes about the last second of the bulk connections to and from a peer. Parts of a message count.

@@ -36,7 +36,9 @@ type NodeHeartbeat struct {
 	// The shards that both nodes host, in ascending order. A replica whose loop is stuck is left out.
 	Replicas []*ReplicaStatus `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Absent from release 5, whose nodes count as having no spare CPU time.
-	CpuLoad       *CpuLoad `protobuf:"bytes,9,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
+	CpuLoad *CpuLoad `protobuf:"bytes,9,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
+	// Whether the sender's process has been asked to exit.
+	IsStopping    bool `protobuf:"varint,20,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *NodeHeartbeat) GetCpuLoad() *CpuLoad {
 		return x.CpuLoad
 	}
 	return nil
+}
+
+func (x *NodeHeartbeat) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 // CpuLoad has a node's means of about the last half second.
@@ -2487,7 +2496,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\fpollard.wire\x1a\vchain.proto\x1a\rhistory.proto\x1a\vquery.proto\"\x85\x02\n" +
+	"\vshard.proto\x12\fpollard.wire\x1a\vchain.proto\x1a\rhistory.proto\x1a\vquery.proto\"\xa6\x02\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vsend_micros\x18\x02 \x01(\x03R\n" +
@@ -2496,7 +2505,9 @@ const file_shard_proto_rawDesc = "" +
 	"echoMicros\x12%\n" +
 	"\x0elatency_micros\x18\x04 \x01(\x03R\rlatencyMicros\x127\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\x120\n" +
-	"\bcpu_load\x18\t \x01(\v2\x15.pollard.wire.CpuLoadR\acpuLoad\"\xb9\x01\n" +
+	"\bcpu_load\x18\t \x01(\v2\x15.pollard.wire.CpuLoadR\acpuLoad\x12\x1f\n" +
+	"\vis_stopping\x18\x14 \x01(\bR\n" +
+	"isStopping\"\xb9\x01\n" +
 	"\aCpuLoad\x12\x1f\n" +
 	"\vwait_micros\x18\x01 \x01(\x03R\n" +
 	"waitMicros\x12\x1d\n" +

@@ -8,8 +8,8 @@
 //
 // # When the replicas vote
 //
-// They vote at once if the leader's address refuses connections. They vote after 125 ms to 1 s if it is silent, depending
-// on the recent gaps between its heartbeats, and after 1 s if its shard's loop is stuck.
+// They vote at once if the leader's address refuses connections. They vote after 125 ms to 1 s if it is silent, once
+// package peers no longer takes that for a stall, and after 1 s if its shard's loop is stuck.
 //
 // # When a leader hands over
 //

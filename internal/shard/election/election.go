@@ -136,14 +136,14 @@ func (e *Election) enterEpoch(input *Input) {
 	e.hasMajority, e.nextClaimTick, e.successor = false, 0, ""
 }
 
-// findTrustedEpoch returns the newest epoch that a connected replica says it leads.
+// findTrustedEpoch returns the newest epoch that a connected or stalled replica says it leads.
 func findTrustedEpoch(input *Input) block.Epoch {
 	var epoch uint64
 	if input.Own.Status.GetLeading() {
 		epoch = input.Own.Status.GetEpoch()
 	}
 	for _, voter := range input.Voters {
-		if voter.IsConnected && voter.Status.GetLeading() {
+		if (voter.IsConnected || voter.IsStalled) && voter.Status.GetLeading() {
 			epoch = max(epoch, voter.Status.GetEpoch())
 		}
 	}
@@ -179,6 +179,10 @@ func findNamedSuccessor(input *Input) string { return findHolderStatus(input).Ge
 // leader needs no such wait, unless epochs keep ending quickly without a handover.
 func (e *Election) isInGracePeriod(input *Input) bool {
 	holder, index, periodTicks := findHolderStatus(input), input.findVoter(input.Shard.Leader), graceTicks<<e.backoffShift
+	// A leader that has stalled before it learned of its epoch has the same timeout as any other.
+	if index >= 0 && input.Voters[index].IsStalled && block.Epoch(input.Voters[index].Status.GetEpoch()) < input.Shard.Epoch {
+		return true
+	}
 	// A leader that is connected may be slow to learn of its epoch.
 	if holder == nil && index >= 0 && input.Voters[index].IsConnected {
 		periodTicks = input.StepDelay.GetTicks(TickInterval, periodTicks, graceSteps)

@@ -61,6 +61,8 @@ type Member struct {
 	Incarnation uint64
 	// IsConnected means that messages pass in both directions and that the replica's loop runs.
 	IsConnected bool
+	// IsStalled means that the member is not connected, but is expected to continue: see stalls.go.
+	IsStalled bool
 	// IsRecent means that a heartbeat arrived within the longest timeout, so that sending may still be of use.
 	IsRecent bool
 	// Latency is that of the member's node: see Condition.
@@ -84,11 +86,13 @@ type Monitor struct {
 	condition    atomic.Pointer[Condition]
 	ticks        atomic.Int64
 	isSendPosted atomic.Bool
+	isStopping   atomic.Bool
 
 	// The remaining fields belong to the loop.
-	readClock func() time.Duration
-	assessor  assessor
-	cpu       cpuAssessor
+	readClock     func() time.Duration
+	assessor      assessor
+	cpu           cpuAssessor
+	plannedChange plannedChange
 }
 
 // publication is a local replica's newest status.
@@ -110,6 +114,7 @@ func New(options Options) *Monitor {
 // SetConfig selects the nodes to monitor.
 func (m *Monitor) SetConfig(config *wire.Config) {
 	m.options.Loop.Post(func() {
+		m.plannedChange.observeConfig(config)
 		hosted := chain.ListHostedShards(config, m.options.Name)
 		var remotes []*remote
 		for _, node := range config.GetNodes() {
@@ -157,6 +162,7 @@ func (m *Monitor) GetMember(name string, shard block.ShardID) Member {
 		member.CPUDelay = state.getCPUDelay()
 		member.Allowance, member.Status = state.allowance, findStatus(state.heartbeat, shard)
 		member.IsConnected, member.IsRecent = state.isConnected && member.Status != nil, state.isRecent
+		member.IsStalled = state.isStalled && member.Status != nil
 	}
 	return member
 }
@@ -200,6 +206,7 @@ func (m *Monitor) HandleMessage(from string, message proto.Message) bool {
 		switch sender := m.findRemote(from); {
 		case sender == nil:
 		case isHeartbeat:
+			m.plannedChange.observeHeartbeat(sender.heartbeat, heartbeat)
 			sender.recordHeartbeat(heartbeat, m.readClock())
 			sender.publishState(m.options.OnChange)
 		default:
@@ -215,6 +222,7 @@ func (m *Monitor) tick() bool {
 	remotes := *m.remotes.Load()
 	detector.WidenTimeouts(remotes, func(r *remote) *detector.Silence { return &r.inbound })
 	detector.WidenTimeouts(remotes, func(r *remote) *detector.Silence { return &r.mutual })
+	m.tickStalls(remotes)
 	for _, current := range remotes {
 		wasSilent := current.mutual.IsSilent()
 		current.tick()
@@ -240,6 +248,7 @@ func (m *Monitor) sendHeartbeats() {
 		heartbeat := &wire.NodeHeartbeat{
 			Incarnation: m.options.Incarnation, SendMicros: now.Microseconds(), EchoMicros: recipient.computeEcho(now).Microseconds(),
 			CpuLoad: m.cpu.report, LatencyMicros: m.GetCondition().Latency.Microseconds(), Replicas: make([]*wire.ReplicaStatus, 0, len(recipient.shards)),
+			IsStopping: m.isStopping.Load(),
 		}
 		for _, shard := range recipient.shards {
 			if published := m.publications[shard].Load(); published != nil && !m.isStuck(published) {

@@ -32,12 +32,14 @@ type remote struct {
 	roundTrip       detector.Latency
 	// shortestRoundTrip is that of the peer's current start, or 0 before the first.
 	shortestRoundTrip time.Duration
+	stall             stallState
 }
 
 // remoteState is immutable.
 type remoteState struct {
 	heartbeat             *wire.NodeHeartbeat
 	isConnected, isRecent bool
+	isStalled             bool
 	roundTrip, allowance  time.Duration
 }
 
@@ -49,7 +51,7 @@ func (s *remoteState) getCPUDelay() time.Duration { return computeCPUDelay(s.hea
 
 func newRemote(name string) *remote {
 	silence := detector.Silence{MinTimeout: minSilenceTimeout, MaxTimeout: maxSilenceTimeout}
-	created := &remote{name: name, inbound: silence, mutual: silence}
+	created := &remote{name: name, inbound: silence, mutual: silence, stall: stallState{host: silence}}
 	created.state.Store(new(remoteState))
 	return created
 }
@@ -72,6 +74,7 @@ func (r *remote) recordHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duratio
 	r.inbound.Observe()
 	if echo := time.Duration(heartbeat.GetEchoMicros()) * time.Microsecond; echo != 0 {
 		r.mutual.Observe()
+		r.stall.host.Observe()
 		r.roundTrip.Observe(max(0, now-echo))
 		// An echo from the future is that of this node's previous start.
 		if sample := max(time.Microsecond, now-echo); echo <= now && (r.shortestRoundTrip == 0 || sample < r.shortestRoundTrip) {
@@ -107,13 +110,15 @@ func (r *remote) publishState(onChange func(block.ShardID)) {
 		heartbeat: r.heartbeat, isConnected: !r.mutual.IsSilent(), roundTrip: r.roundTrip.Get(), allowance: r.computeAllowance(),
 		isRecent: r.heartbeat != nil && time.Duration(r.silentTicks)*heartbeatInterval <= max(maxSilenceTimeout, r.inbound.GetTimeout()),
 	}
+	next.isStalled = r.isStalled()
 	previous := r.state.Load()
 	if next == *previous {
 		return
 	}
 	r.state.Store(&next)
+	hasLivenessChanged := next.isConnected != previous.isConnected || next.isStalled != previous.isStalled
 	for _, shard := range r.shards {
-		if next.isConnected != previous.isConnected || isUrgentChange(findStatus(previous.heartbeat, shard), findStatus(next.heartbeat, shard)) {
+		if hasLivenessChanged || isUrgentChange(findStatus(previous.heartbeat, shard), findStatus(next.heartbeat, shard)) {
 			onChange(shard)
 		}
 	}

@@ -293,7 +293,11 @@ func (t *leadership) completeHandover(current *epochState) {
 }
 
 // isHandingOver stays true for a while after the resignation, since the successor may need this replica's vote and blocks.
+// A stalled follower may yet become the successor.
 func (t *leadership) isHandingOver() bool {
+	if t.isLeading() && slices.ContainsFunc(t.env.voters, func(voter peers.Member) bool { return voter.IsStalled }) {
+		return true
+	}
 	return t.successor != "" && (t.isLeading() || t.env.ticks-t.resignTick < successionTicks)
 }
 

@@ -21,6 +21,8 @@ type forwardRecorder struct{ ids []uint64 }
 
 func (*forwardRecorder) GetBulkProgress(string) wire.BulkProgress { return wire.BulkProgress{} }
 
+func (*forwardRecorder) CountAcknowledgedBytes(string) uint64 { return 0 }
+
 func (*forwardRecorder) Send(string, proto.Message) {}
 func (f *forwardRecorder) SendBulk(_ string, message proto.Message) {
 	f.ids = append(f.ids, message.(*wire.ForwardRequest).GetId())
