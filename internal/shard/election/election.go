@@ -100,6 +100,9 @@ func (e *Election) Step(input *Input) Decision {
 	decision := Decision{TrustedEpoch: findTrustedEpoch(input)}
 	if input.Own.Status.GetLeading() {
 		decision.Successor, decision.IsStalled = e.findSuccessor(input), input.UnreplicatedTicks >= input.getStallTicks()
+		if decision.Successor == "" && input.IsStopping {
+			decision.Successor = findFallbackSuccessor(input)
+		}
 		e.successor = decision.Successor
 		return decision
 	}
@@ -171,6 +174,20 @@ func findHolderStatus(input *Input) *wire.ReplicaStatus {
 		return nil
 	}
 	return input.Voters[index].Status
+}
+
+// findFallbackSuccessor returns a voter that avoids leading, but would claim the shard after this leader's exit anyway, or "".
+func findFallbackSuccessor(input *Input) (name string) {
+	for _, voter := range input.Voters {
+		switch {
+		case voter.Name == input.Own.Name || !voter.IsConnected || !voter.Status.GetEligible() || voter.IsStopping:
+		case voter.Status.GetMissingHistoryNumber() == 0:
+			return voter.Name
+		case name == "":
+			name = voter.Name
+		}
+	}
+	return name
 }
 
 func findNamedSuccessor(input *Input) string { return findHolderStatus(input).GetSuccessor() }

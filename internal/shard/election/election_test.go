@@ -59,6 +59,7 @@ func (s *testShard) runReplica(r *testReplica, step func(*Input) Decision) {
 	for _, other := range s.replicas {
 		member := other.member
 		member.IsConnected = !other.isDown && !slices.Contains(r.isCutOffTo, member.Name) && !slices.Contains(other.isCutOffTo, r.member.Name)
+		member.IsStopping = other.isStopping
 		input.Voters = append(input.Voters, member)
 	}
 	decision := step(input)

@@ -63,6 +63,8 @@ type Member struct {
 	IsConnected bool
 	// IsStalled means that the member is not connected, but is expected to continue: see stalls.go.
 	IsStalled bool
+	// IsStopping means that the member's process is about to exit.
+	IsStopping bool
 	// IsRecent means that a heartbeat arrived within the longest timeout, so that sending may still be of use.
 	IsRecent bool
 	// Latency is that of the member's node: see Condition.
@@ -162,7 +164,7 @@ func (m *Monitor) GetMember(name string, shard block.ShardID) Member {
 		member.CPUDelay = state.getCPUDelay()
 		member.Allowance, member.Status = state.allowance, findStatus(state.heartbeat, shard)
 		member.IsConnected, member.IsRecent = state.isConnected && member.Status != nil, state.isRecent
-		member.IsStalled = state.isStalled && member.Status != nil
+		member.IsStalled, member.IsStopping = state.isStalled && member.Status != nil, state.heartbeat.GetIsStopping()
 	}
 	return member
 }
