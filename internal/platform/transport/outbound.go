@@ -55,7 +55,7 @@ type outboundQueue struct {
 func newOutboundQueue(transport *Transport, peerName string) *outboundQueue {
 	return &outboundQueue{
 		transport: transport, peerName: peerName, wakeup: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval},
-		dialer: dialer{dialContext: new(net.Dialer).DialContext, widenTimeout: transport.scheduling.widenTimeout},
+		dialer: dialer{dialContext: (&net.Dialer{Control: replaceBBR}).DialContext, widenTimeout: transport.scheduling.widenTimeout},
 	}
 }
 
