@@ -25,6 +25,23 @@ func MergeProgress(known, update *wire.ProofProgress) (merged *wire.ProofProgres
 	}
 	overlap := min(knownLength-update.GetLogOffset(), uint64(len(update.GetLog())))
 	merged = SliceProgress(update, 0)
-	merged.Log = append(known.GetLog(), update.GetLog()[overlap:]...)
+	merged.Log = append(growLog(known.GetLog(), update), update.GetLog()[overlap:]...)
 	return merged, false
+}
+
+// maxSpareLogBytes bounds the capacity that a wrong fraction can cause. The log of a 3 s proof has about 190 kB.
+const maxSpareLogBytes = 512 << 10
+
+// growLog makes room for update. The log is proportional to the fraction, so one allocation can hold all of it, where append's would total five times its size.
+func growLog(log []byte, update *wire.ProofProgress) []byte {
+	length := int(update.GetLogOffset()) + len(update.GetLog())
+	if length <= cap(log) {
+		return log
+	}
+	const margin = 1.125 // The log grows in whole segments.
+	capacity := length
+	if fraction := update.GetFraction(); 0 < fraction && fraction < 1 {
+		capacity = int(min(float64(length)*margin/fraction, float64(length+maxSpareLogBytes)))
+	}
+	return append(make([]byte, 0, capacity), log...)
 }

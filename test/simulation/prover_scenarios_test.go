@@ -50,7 +50,7 @@ func (s *simulation) loadEveryShard(duration time.Duration) (payments []*attempt
 	for index := range int(duration / interval) {
 		payer := block.NewAccountID(block.ShardID(index%s.shardCount), loadPayerIndex, s.shardCount)
 		transfer := &block.Operation{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}
-		payments = append(payments, s.submitBatch(s.nodes[3], []*block.Operation{transfer}, receipt.Options{Timeout: time.Minute})...)
+		payments = append(payments, s.submitBatch(s.nodes[len(s.nodes)-1], []*block.Operation{transfer}, receipt.Options{Timeout: time.Minute})...)
 		s.runFor(interval)
 	}
 	return payments

@@ -71,7 +71,8 @@ func (d *Dispatcher) addFoundJob(record *wire.ProofJobRecord) *job {
 			return nil
 		}
 		found = newJob(prover.CopyJobRecord(record, nil, nil))
-		found.isResumed, d.jobs = true, append(d.jobs, found)
+		found.isResumed = true
+		d.registerJob(found)
 	}
 	found.progress, _ = prover.MergeProgress(found.progress, record.GetProgress())
 	if record.GetProof() != nil {

@@ -58,6 +58,7 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 	}
 	job := d.addJob(blocks)
 	d.serviceRate.jobCount++
+	d.lastJobTimes[job.getShard()] = d.options.Loop.Now()
 	d.metrics.queueSeconds.Observe(d.options.Loop.Now().Sub(blocks[0].sealTime).Seconds())
 	d.sendAttempt(job, prover, "first")
 	d.probeIdleProver(job, prover)

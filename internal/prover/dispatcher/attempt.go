@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,8 +41,8 @@ type attempt struct {
 	// timeout since startTick, which is unset in attemptSent. Invariant: startTick <= reportTick.
 	reportTick, startTick int
 	fraction              float64
-	// iterationsPerSecond is the speed of the attempt's own worker, or 0.
-	iterationsPerSecond uint64
+	// iterationsPerSecond is the speed of the attempt's own worker, or 0. meanSpeed is its average over a part of a proof.
+	iterationsPerSecond, meanSpeed float64
 	// hasGap means that the last report's log did not continue the job's, and that no resend has been requested since.
 	hasGap bool
 
@@ -55,19 +56,14 @@ type attempt struct {
 
 func (a *attempt) isDelivered() bool { return a.phase != attemptSent }
 
-// recordProgress ignores an unknown job: it may belong to the shard's next leader, and otherwise its lease ends.
-func (d *Dispatcher) recordProgress(sender *remoteProver, update *wire.ProofProgress) {
-	job := d.findJob(update.GetJobId())
-	if job == nil {
-		sender.jobLoss = nil // A distant prover reports a probe only after its job has ended elsewhere.
-		return
-	}
+func (d *Dispatcher) recordProgress(sender *remoteProver, job *job, update *wire.ProofProgress) {
 	if slices.Contains(job.overtaken, sender) {
 		d.sendCancellation(sender, job)
 		return
 	}
-	reported := d.confirmAttempt(job, sender)
-	reported.phase, reported.fraction, reported.iterationsPerSecond = attemptRunning, update.GetFraction(), update.GetIterationsPerSecond()
+	reported, elapsedTicks := d.confirmAttempt(job, sender)
+	reported.phase, reported.fraction, reported.iterationsPerSecond = attemptRunning, update.GetFraction(), float64(update.GetIterationsPerSecond())
+	reported.meanSpeed = d.averageSpeed(cmp.Or(reported.meanSpeed, sender.meanSpeed), reported.iterationsPerSecond, elapsedTicks)
 	if update.GetIsQueued() {
 		reported.phase = attemptQueued
 	}
@@ -89,10 +85,10 @@ func (d *Dispatcher) recordProgress(sender *remoteProver, update *wire.ProofProg
 
 // confirmAttempt records that job runs on prover. The attempt is new if an earlier leader sent it, or if it was
 // given up although the job was only delayed.
-func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) *attempt {
-	confirmed := job.findAttempt(prover)
+func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) (confirmed *attempt, ticksSinceReport int) {
+	confirmed = job.findAttempt(prover)
 	if confirmed == nil {
-		confirmed = &attempt{prover: prover}
+		confirmed = &attempt{prover: prover, reportTick: d.ticks}
 		job.attempts = append(job.attempts, confirmed)
 	} else if !confirmed.isDelivered() {
 		elapsed := d.options.Loop.Now().Sub(confirmed.sendTime)
@@ -106,8 +102,9 @@ func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) *attempt {
 		prover.jobLoss, confirmed.phase = nil, attemptRunning
 		confirmed.milestoneTick, confirmed.milestoneFraction = d.ticks, job.progress.GetFraction()
 	}
+	ticksSinceReport = d.ticks - confirmed.reportTick
 	confirmed.reportTick, confirmed.isOverdue = d.ticks, false
-	return confirmed
+	return confirmed, ticksSinceReport
 }
 
 // listSubscriptions names the jobs that this node expects from prover.

@@ -28,9 +28,10 @@ func (r *serviceRate) estimateWait(runCount int) time.Duration {
 func (d *Dispatcher) assessCongestion() map[block.ShardID]bool {
 	runs := slices.DeleteFunc(d.listWaitingRuns(), func(blocks run) bool { return blocks[0].job != nil && blocks[0].job.shouldMove() })
 	d.queueWait = 0
-	for _, blocks := range runs {
-		if blocks[0].job == nil {
-			d.queueWait = max(d.queueWait, d.options.Loop.Now().Sub(blocks[0].sealTime))
+	for _, queued := range d.blocks {
+		if queued.job == nil && queued.wait != waitForAdoption {
+			d.queueWait = d.options.Loop.Now().Sub(queued.sealTime)
+			break
 		}
 	}
 	if d.queueWait >= shortageWait {

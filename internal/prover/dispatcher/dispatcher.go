@@ -62,8 +62,9 @@ type Dispatcher struct {
 	// shard's own calls write it, so that they see their effect at once.
 	newestBlocks sync.Map
 
-	config  *wire.Config
-	provers []*remoteProver
+	config        *wire.Config
+	provers       []*remoteProver
+	proversByName map[string]*remoteProver
 	// configTime is the value of readClock at the last SetConfig.
 	configTime time.Duration
 	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
@@ -80,6 +81,7 @@ type Dispatcher struct {
 	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.
 	blocks    []*queuedBlock
 	jobs      []*job
+	jobsByID  map[uint64]*job
 	adoptions []*adoption
 	// copies has the jobs of the shards that this node would lead next, and uncopiedProofs the results that it has yet to copy.
 	copies             prover.RecordStore
@@ -91,6 +93,9 @@ type Dispatcher struct {
 	// shortUntilTick lies ahead while runs have recently waited for workers.
 	shortUntilTick int
 	queueWait      time.Duration
+	// jobInterval separates the jobs of one shard. lastJobTimes has the shards that began one within a proof time.
+	jobInterval  time.Duration
+	lastJobTimes map[block.ShardID]time.Time
 	// nextProbeTick limits the probes of provers that are only a little slower than others.
 	nextProbeTick int
 	// nextProposalTick lies ahead while a proposal is pending.
@@ -110,6 +115,7 @@ func New(options Options) *Dispatcher {
 		options.Verifier = proof.NewVerifier()
 	}
 	d := &Dispatcher{options: options, metrics: newDispatcherMetrics(options.Metrics), poolSlowdown: 1, readClock: eventloop.NewElapsedClock(options.Loop)}
+	d.jobsByID, d.lastJobTimes = map[uint64]*job{}, map[block.ShardID]time.Time{}
 	d.status.Store(&Status{Slowdown: 1})
 	eventloop.Repeat(options.Loop, tickInterval, func() bool {
 		d.ticks++
@@ -121,6 +127,7 @@ func New(options Options) *Dispatcher {
 		d.nearestDistance = d.findNearestDistance()
 		d.endAdoptions()
 		d.assessJobs()
+		d.updateJobInterval()
 		d.updateDemands()
 		d.pollProvers()
 		if d.ticks%copyTicks == 0 {
@@ -189,7 +196,14 @@ func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
 	var handle func(*remoteProver)
 	switch message := message.(type) {
 	case *wire.ProverReport:
-		handle = func(sender *remoteProver) { d.handleReport(sender, message) }
+		d.postFromProver(from, func(sender *remoteProver) {
+			// Most reports only carry progress. Packing the runs for each would cost the square of the jobs in flight.
+			isAnswer := message.GetEchoMicros() != 0 && (len(sender.demand) > 0 || !sender.isReachable())
+			if changesDemand := d.handleReport(sender, message); changesDemand || isAnswer {
+				d.updateDemands()
+			}
+		})
+		return true
 	case *wire.ProofResult:
 		handle = func(sender *remoteProver) { d.handleResult(sender, message) }
 	case *wire.ProofAdoptionReply:
@@ -206,14 +220,23 @@ func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
 	default:
 		return false
 	}
-	if from.Role == wire.RoleProver {
-		d.postChange(func() {
-			if sender := d.findProver(from.Name); sender != nil {
-				handle(sender)
-			}
-		})
-	}
+	d.postFromProver(from, func(sender *remoteProver) {
+		handle(sender)
+		d.updateDemands()
+	})
 	return true
+}
+
+// postFromProver runs handle on the loop, unless from is no prover of the config.
+func (d *Dispatcher) postFromProver(from wire.Peer, handle func(sender *remoteProver)) {
+	if from.Role != wire.RoleProver {
+		return
+	}
+	d.options.Loop.Post(func() {
+		if sender := d.proversByName[from.Name]; sender != nil {
+			handle(sender)
+		}
+	})
 }
 
 // postChange runs change on the loop and then tells the provers of any new demand.

@@ -9,7 +9,8 @@
 // A node tells the two provers that would answer soonest that a block waits, and two more for each answer that brings no
 // worker. While workers are spare, the slowest machines therefore idle, and each node measures an idle one with a redundant
 // job, at most twice a second. A prover in another region learns of a block only once that has waited for the extra round
-// trip (regions.go).
+// trip (regions.go). If a shard's share of the workers is too small for a proof of each block, it spreads its jobs evenly
+// over the proof time (pacing.go).
 //
 // # Failures
 //
@@ -21,7 +22,8 @@
 //   - It is also duplicated if it does not reach its prover, if it makes no progress, or if the prover is three times
 //     slower than the pool's median. Such a prover gets only redundant jobs until it recovers, unless a shard has no other.
 //   - A job that will take a quarter longer than on the median prover moves to a free worker that would finish 50 ms
-//     sooner, unless blocks wait for workers. Nothing moves if all provers are equally slow.
+//     sooner, unless blocks wait for workers. A job that has fallen 300 ms behind moves even then, unless the
+//     provers are congested. Nothing moves if all provers are equally slow.
 //   - If jobs take long to reach a prover, the node sends fewer at a time (congestion.go).
 //   - An invalid proof, or a longer proof time, restarts the job. A revoked key moves it.
 //   - If a prover refuses a block, a second one checks it. If that refuses too, or none is reachable, the leader resigns,

@@ -81,6 +81,8 @@ func (j *job) shouldMove() bool {
 	return j.verifyingCount == 0 && len(j.attempts) == 1 && j.attempts[0].speed == speedLate && !j.needsAttempt()
 }
 
+func (j *job) needsWorker() bool { return j.needsAttempt() || j.shouldMove() }
+
 func (j *job) setBlocks(blocks run) {
 	j.blocks = blocks
 	for _, queued := range blocks {
@@ -93,16 +95,15 @@ func (j *job) setBlocks(blocks run) {
 func (d *Dispatcher) addJob(blocks run) *job {
 	added := newJob(prover.NewJobRecord(blocks[0].header.Shard, blocks.listHashes(), d.config.GetProofIterations()))
 	added.setBlocks(blocks)
-	d.jobs = append(d.jobs, added)
+	d.registerJob(added)
 	return added
 }
 
-func (d *Dispatcher) findJob(id uint64) *job {
-	if index := slices.IndexFunc(d.jobs, func(candidate *job) bool { return candidate.record.GetId() == id }); index >= 0 {
-		return d.jobs[index]
-	}
-	return nil
+func (d *Dispatcher) registerJob(added *job) {
+	d.jobs, d.jobsByID[added.record.GetId()] = append(d.jobs, added), added
 }
+
+func (d *Dispatcher) findJob(id uint64) *job { return d.jobsByID[id] }
 
 // removeJob cancels the job's attempts. Those of its blocks that are still queued wait for a new job.
 func (d *Dispatcher) removeJob(removed *job) {
@@ -113,6 +114,9 @@ func (d *Dispatcher) removeJob(removed *job) {
 		queued.job = nil
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(candidate *job) bool { return candidate == removed })
+	if d.findJob(removed.record.GetId()) == removed {
+		delete(d.jobsByID, removed.record.GetId())
+	}
 }
 
 func (d *Dispatcher) sendCancellation(prover *remoteProver, job *job) {

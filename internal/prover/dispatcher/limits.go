@@ -38,7 +38,7 @@ const (
 	silenceTicks = 5
 	// sampleTicks is the time for which two attempts run before the slower one is cancelled.
 	sampleTicks = 2
-	// shortageTicks is how long no job moves after a run has waited for shortageWait.
+	// shortageTicks is how long workers count as short after a run has waited for shortageWait.
 	shortageTicks = 20
 	// copyTicks separates the copies of intermediate values to the shards' next leaders.
 	copyTicks = 2
@@ -66,6 +66,12 @@ const (
 	// lateRatio is how many times longer than on the median prover a job must be expected to take before it moves.
 	// Lower values move twice as many jobs for 6 ms of p99. See journal/choosing-provers-by-speed.md.
 	lateRatio = 1.25
+	// A job also moves once it is maxLag behind one on the median prover, and would lose another minFurtherLag. A lower
+	// maxLag causes more moves. See journal/uneven-provers.md.
+	maxLag        = 300 * time.Millisecond
+	minFurtherLag = 100 * time.Millisecond
+	// speedWindowsPerProof sets the time over which speeds are averaged to choose a prover.
+	speedWindowsPerProof = 4
 	// maxMovesPerProof sets the least time that a job stays on one worker.
 	maxMovesPerProof = 8
 	// minResumeGain is the least expected gain for which a running job is resumed on another prover.
@@ -78,6 +84,11 @@ const (
 	maxDeliveryTime = time.Second
 	// baseQueueWait plus one proof time is the expected wait for a worker above which shards are congested.
 	baseQueueWait = 1200 * time.Millisecond
+	// pacingRatio shortens the interval between a shard's jobs, so that pacing leaves no worker idle for long.
+	pacingRatio = 0.9
+	// Jobs are paced from minPacedShare workers for each shard on, and only at more than minJobInterval, at which shards seal blocks.
+	minPacedShare  = 1.5
+	minJobInterval = 250 * time.Millisecond
 	// sealTimeout limits a worker's wait for a shard's open block.
 	sealTimeout = 20 * time.Millisecond
 	// MinRunRemainder is the least capacity of a proof that is worth a block of its own.

@@ -36,7 +36,9 @@ type remoteProver struct {
 	// These are from the last report with the registered key, which came at reportTick. They outlast contactReachable.
 	reportTick                   int
 	workerCount, freeWorkerCount int
-	iterationsPerSecond          uint64
+	iterationsPerSecond          float64
+	// meanSpeed is the average of iterationsPerSecond over a part of a proof.
+	meanSpeed float64
 	// isStopping means that the prover only finishes its jobs.
 	isStopping bool
 	// answeredDemandTime is the value of Dispatcher.readClock at the sending of the last answered demand.
@@ -51,6 +53,8 @@ type remoteProver struct {
 
 	// slowdown is the result of computeSlowdown at the tick that set Dispatcher.poolSlowdown.
 	slowdown float64
+	// rankSeconds is the sort key of the last call of rankProvers.
+	rankSeconds float64
 	// jobLoss, if not nil, spans jobs that did not arrive, after which no other has. The prover may answer all the same, as when a
 	// link drops only large packets.
 	jobLoss *tickRange
@@ -67,15 +71,6 @@ func (d *Dispatcher) hasAnsweredSinceConfig(prover *remoteProver) bool {
 	return prover.answeredDemandTime >= d.configTime
 }
 
-func (d *Dispatcher) findProver(name string) *remoteProver {
-	for _, prover := range d.provers {
-		if prover.config.GetName() == name {
-			return prover
-		}
-	}
-	return nil
-}
-
 // replaceProvers follows the config. A prover that is removed, revoked or given another key becomes
 // unreachable for good, which ends its attempts.
 func (d *Dispatcher) replaceProvers() {
@@ -84,7 +79,7 @@ func (d *Dispatcher) replaceProvers() {
 		if config.GetRevoked() {
 			continue
 		}
-		prover := d.findProver(config.GetName())
+		prover := d.proversByName[config.GetName()]
 		if prover == nil || !bytes.Equal(prover.config.GetPublicKey(), config.GetPublicKey()) {
 			prover = &remoteProver{link: link{extraWindow: initialExtraWindow}}
 		}
@@ -96,20 +91,25 @@ func (d *Dispatcher) replaceProvers() {
 			prover.contact = contactNone
 		}
 	}
-	d.provers, d.proposalDelayTicks = provers, 0
+	d.provers, d.proversByName, d.proposalDelayTicks = provers, map[string]*remoteProver{}, 0
+	for _, prover := range provers {
+		d.proversByName[prover.config.GetName()] = prover
+	}
 }
 
-func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverReport) {
+// handleReport reports whether a job has begun or ceased to need a worker.
+func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverReport) (changesDemand bool) {
 	if !bytes.Equal(report.GetPublicKey(), prover.config.GetPublicKey()) {
 		if prover.contact != contactWrongKey {
 			d.options.Logger.Error("prover does not have its registered key", "prover", prover.config.GetName())
 		}
 		prover.contact = contactWrongKey
-		return
+		return false
 	}
+	prover.meanSpeed = d.averageSpeed(prover.meanSpeed, float64(report.GetIterationsPerSecond()), d.ticks-prover.reportTick)
 	prover.contact, prover.reportTick = contactReachable, d.ticks
 	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
-	prover.iterationsPerSecond, prover.awaitTick = report.GetIterationsPerSecond(), nil
+	prover.iterationsPerSecond, prover.awaitTick = float64(report.GetIterationsPerSecond()), nil
 	if echo := time.Duration(report.GetEchoMicros()) * time.Microsecond; echo != 0 {
 		prover.answeredDemandTime = echo
 		prover.link.recordRoundTrip(d.readClock() - echo)
@@ -119,8 +119,17 @@ func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverRepor
 		d.proposePoolChange()
 	}
 	for _, progress := range report.GetJobs() {
-		d.recordProgress(prover, progress)
+		job := d.findJob(progress.GetJobId())
+		if job == nil {
+			// It may belong to the shard's next leader, and otherwise its lease ends. A distant prover reports a probe only after its job has ended elsewhere.
+			prover.jobLoss = nil
+			continue
+		}
+		neededWorker := job.needsWorker()
+		d.recordProgress(prover, job, progress)
+		changesDemand = changesDemand || job.needsWorker() != neededWorker
 	}
+	return changesDemand
 }
 
 // proposePoolChange records on the chain which provers have left or rejoined the pool, so that every node knows, also after a
@@ -132,7 +141,7 @@ func (d *Dispatcher) proposePoolChange() {
 	d.nextProposalTick = math.MaxInt
 	next := proto.CloneOf(d.config)
 	for _, config := range next.GetProvers() {
-		if prover := d.findProver(config.GetName()); prover != nil && prover.isReachable() && d.hasAnsweredSinceConfig(prover) {
+		if prover := d.proversByName[config.GetName()]; prover != nil && prover.isReachable() && d.hasAnsweredSinceConfig(prover) {
 			config.Stopped = prover.isStopping
 		}
 	}
@@ -180,11 +189,11 @@ func findMedian[T cmp.Ordered](values []T) T {
 func countTicks(duration time.Duration) int { return int(duration / tickInterval) }
 
 // computeSlowdown returns the proof time at a reported speed over the configured one, at least 1.
-func (d *Dispatcher) computeSlowdown(iterationsPerSecond uint64) float64 {
+func (d *Dispatcher) computeSlowdown(iterationsPerSecond float64) float64 {
 	if iterationsPerSecond == 0 {
 		return 1
 	}
-	return max(float64(d.config.GetProofIterations())/float64(iterationsPerSecond)/d.getProofTime().Seconds(), 1)
+	return max(float64(d.config.GetProofIterations())/iterationsPerSecond/d.getProofTime().Seconds(), 1)
 }
 
 // isAnswerLate reports whether a demand has been unanswered for more than the prover's round trip plus slackTicks.

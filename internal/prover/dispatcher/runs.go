@@ -120,7 +120,7 @@ func (d *Dispatcher) packRuns() []run {
 	newestRuns := map[block.ShardID]newestRun{}
 	for _, queued := range d.blocks {
 		if job := queued.job; job != nil {
-			if queued == job.blocks[0] && job.hasAllBlocks() && (job.needsAttempt() || job.shouldMove()) {
+			if queued == job.blocks[0] && job.hasAllBlocks() && job.needsWorker() {
 				runs = append(runs, job.blocks)
 			}
 			continue
@@ -144,7 +144,7 @@ func (d *Dispatcher) packRuns() []run {
 
 // listWaitingRuns returns the runs that need a worker, oldest first.
 func (d *Dispatcher) listWaitingRuns() []run {
-	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].wait == waitForSeal })
+	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].wait == waitForSeal || d.isEarly(blocks) })
 }
 
 func (r run) isFollowedBy(next *queuedBlock) bool {

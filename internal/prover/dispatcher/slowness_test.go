@@ -178,3 +178,21 @@ func TestNodesWithLateTicksKeepTheirJobs(t *testing.T) {
 		t.Errorf("%d jobs were sent for %d proofs, expected at most one more", c.jobCount, proofCount)
 	}
 }
+
+func TestOfferedJobIsNeverRejectedAsBusy(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{nodeCount: 2, shardCount: 8, proverCount: 4, workerCount: 1})
+	c.network.SendDelays["node-1"] = 200 * time.Millisecond
+	c.runLoad(3 * time.Second)
+	busyCount := 0
+	c.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {
+		if result, isResult := message.(*wire.ProofResult); isResult && result.GetBusy() {
+			busyCount++
+		}
+		return true
+	}
+	c.runLoad(30 * time.Second)
+	if busyCount > 0 {
+		t.Errorf("provers rejected %d jobs as busy, expected none", busyCount)
+	}
+}

@@ -62,10 +62,14 @@ func (q *demandQueue) findOldestDemand() (oldest *nodeDemand) {
 	return oldest
 }
 
-func (q *demandQueue) releaseOffer(node string) {
-	if demand := q.findDemand(node); demand != nil && len(demand.offerTimes) > 0 {
-		demand.offerTimes = demand.offerTimes[1:]
+// releaseOffer reports whether node had an offer.
+func (q *demandQueue) releaseOffer(node string) bool {
+	demand := q.findDemand(node)
+	if demand == nil || len(demand.offerTimes) == 0 {
+		return false
 	}
+	demand.offerTimes = demand.offerTimes[1:]
+	return true
 }
 
 func (q *demandQueue) countOffers() (count int) {

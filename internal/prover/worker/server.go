@@ -113,14 +113,15 @@ func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
 
 func (s *Server) handleJob(node string, request *wire.ProofJob) {
 	s.recordDelivery(node, s.options.Loop.Now())
-	s.queue.releaseOffer(node)
+	wasOffered := s.queue.releaseOffer(node)
 	if job := s.findJob(request.GetId()); job != nil {
 		s.renewLease(job, node)
 		s.offerWorkers()
 	} else {
 		// A job whose offer has expired is queued too, or takes a worker that is reserved for another. Otherwise no job
-		// would ever start on a network where every transfer outlasts prover.OfferTimeout.
-		if len(s.jobs) >= 2*s.options.Workers {
+		// would ever start on a network where every transfer outlasts prover.OfferTimeout. A job with an offer is never
+		// rejected: it would cross its link again, and the schedule limits the offers.
+		if len(s.jobs) >= 2*s.options.Workers && !wasOffered {
 			s.metrics.rejections.Inc()
 			s.sendResult(node, &wire.ProofResult{JobId: request.GetId(), Outcome: &wire.ProofResult_Busy{Busy: true}})
 			return
