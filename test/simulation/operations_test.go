@@ -38,8 +38,8 @@ func (g *generator) drawAccount() block.AccountID {
 		return drawRecent(g.Scheduler, g.createdAccounts)
 	}
 	account := block.AccountID(1 + g.Random.IntN(count))
-	if g.isReservedPayer(account) {
-		return account + block.AccountID(g.shardCount)
+	for g.isReservedPayer(account) {
+		account += block.AccountID(g.shardCount)
 	}
 	return account
 }

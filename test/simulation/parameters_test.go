@@ -40,9 +40,9 @@ type parameters struct {
 	// deadNodeTimeoutMicros is nil for the default, which no run reaches.
 	deadNodeTimeoutMicros *uint64
 
-	// reservesLoadPayers keeps the random clients from the payers of loadEveryShard. A drained payer waits for the ordering of its
-	// debits, which a measurement would take for a delay of the provers.
-	reservesLoadPayers bool
+	// reservedPayerCount keeps the random clients from so many accounts of each shard, from loadPayerIndex on. A drained payer waits for
+	// the ordering of its debits, which a measurement would take for a delay of the provers or the links.
+	reservedPayerCount uint64
 
 	callInterval       time.Duration
 	timeOrderedIDShare float64

@@ -23,7 +23,7 @@ func runPoolScenarioWithSeed(t *testing.T, seed uint64, override func(*parameter
 	s := newSimulation(seed, getLogOutput(), func(p *parameters) {
 		*p = parameters{
 			shardCount: 8, nodeCount: 4, replicaCount: 3, proverCount: 4, workerCount: 16, proofTime: 200 * time.Millisecond,
-			timeOrderedIDShare: 1, maxLatency: time.Millisecond, reservesLoadPayers: true,
+			timeOrderedIDShare: 1, maxLatency: time.Millisecond, reservedPayerCount: 1,
 		}
 		p.ordererTuning.DisableBackgroundWork = true
 		override(p)
@@ -41,7 +41,8 @@ func runPoolScenarioWithSeed(t *testing.T, seed uint64, override func(*parameter
 const loadPayerIndex = 2
 
 func (s *simulation) isReservedPayer(id block.AccountID) bool {
-	return s.reservesLoadPayers && id.Index(s.shardCount) == loadPayerIndex
+	index := id.Index(s.shardCount)
+	return loadPayerIndex <= index && index < loadPayerIndex+s.reservedPayerCount
 }
 
 // loadEveryShard gives each shard five transfers a second, so that it seals a block in every interval.

@@ -35,7 +35,7 @@ func newZonedCluster(t *testing.T, shardCount int, proofTime time.Duration, lead
 		// After the cut, each shard needs workers for two adopted blocks and its new ones at once.
 		*p = parameters{
 			shardCount: shardCount, nodeCount: 6, replicaCount: 3, proverCount: 9, workerCount: shardCount * 2 / 3, proofTime: proofTime,
-			maxLatency: time.Millisecond, ordererTuning: p.ordererTuning,
+			maxLatency: time.Millisecond, ordererTuning: p.ordererTuning, reservedPayerCount: 2,
 		}
 	})
 	config, leaderZones := c.genesis.GetConfig(), map[uint32]string{}
@@ -73,7 +73,7 @@ func (c *zonedCluster) submitPayments() {
 	c.lastID++
 	var transfers []*block.Operation
 	for shard := range block.ShardID(c.shardCount) {
-		transfer := &block.Operation{From: block.NewAccountID(shard, 2+c.lastID%2, c.shardCount), To: block.NewAccountID(shard, 4, c.shardCount), Amount: 1}
+		transfer := &block.Operation{From: block.NewAccountID(shard, loadPayerIndex+c.lastID%2, c.shardCount), To: block.NewAccountID(shard, 4, c.shardCount), Amount: 1}
 		binary.BigEndian.PutUint64(transfer.ID[8:], c.lastID)
 		transfers = append(transfers, transfer)
 	}
