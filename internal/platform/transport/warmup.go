@@ -10,9 +10,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// A failover moves the log, its streams, the runs and the bodies to bulk connections that have carried nothing. Between regions, TCP's
-// slow start would then take over half a second. So an idle connection sends padding until its congestion window has grown.
-// See journal/regions.md.
+// A failover moves the log, its streams, the runs, the bodies and some jobs to bulk connections that have carried nothing. Between
+// regions, TCP's slow start would then take over half a second. So an idle connection sends padding until its congestion window
+// has grown. See journal/regions.md.
 
 const (
 	// minWarmUpRoundTrip excludes the connections within a region.
@@ -20,6 +20,9 @@ const (
 	// ordererWindowBytes holds a round trip of the log at a million payments a second, and as much of a backlog.
 	// nodeWindowBytes holds two full bodies, or 300 ms of a stream.
 	ordererWindowBytes, nodeWindowBytes = 4 << 20, 1 << 20
+	// proverWindowBytes carries the job of a full block in two round trips. Jobs cross regions only while the near provers are
+	// all busy, as after a failover. In slow start such a job times out, and every later block of its shard waits for it.
+	proverWindowBytes = 2 << 20
 	// A connection sends at most paddingWindowCount times its target in each paddingPeriod. One warm-up takes about twice the
 	// target, and losses may keep the window below it for good.
 	paddingWindowCount = 3
@@ -49,7 +52,9 @@ func newWarmUp(sender, recipient wire.Role, now time.Time) warmUp {
 	switch {
 	case sender == wire.RoleOrderer && recipient == wire.RoleOrderer:
 		targetBytes = ordererWindowBytes
-	case sender == wire.RoleProver || recipient == wire.RoleProver: // Jobs stay within a region.
+	case recipient == wire.RoleProver:
+		targetBytes = proverWindowBytes
+	case sender == wire.RoleProver: // Its reports and proofs are small.
 		return warmUp{}
 	}
 	budgetBytes := paddingWindowCount * targetBytes

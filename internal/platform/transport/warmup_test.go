@@ -24,7 +24,8 @@ func TestWarmUpPadsOnlyIdleDistantConnectionsWithinItsBudget(t *testing.T) {
 		{"a lossy link", wire.RoleNode, wire.RoleNode, socketState{distant, initialWindow, true}, 1, paddingWindowCount * nodeWindowBytes},
 		{"a busy link", wire.RoleNode, wire.RoleNode, socketState{distant, initialWindow, false}, 2, 0},
 		{"one region", wire.RoleNode, wire.RoleNode, socketState{2 * time.Millisecond, initialWindow, true}, 2, 0},
-		{"a prover", wire.RoleNode, wire.RoleProver, socketState{distant, initialWindow, true}, 2, 0},
+		{"a node to a prover", wire.RoleNode, wire.RoleProver, socketState{distant, initialWindow, true}, 2, proverWindowBytes - initialWindow},
+		{"a prover to a node", wire.RoleProver, wire.RoleNode, socketState{distant, initialWindow, true}, 2, 0},
 	} {
 		w, now, total := newWarmUp(test.sender, test.recipient, time.Now()), time.Now().Add(maxWarmUpDelay), 0
 		for range 1000 {
