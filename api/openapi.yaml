@@ -1387,7 +1387,7 @@ components:
       additionalProperties: false
       properties:
         avoid:
-          description: This node is stopping, or is much slower than another. It still serves, but new calls should go elsewhere.
+          description: This node is stopping, catching up, or much slower than another. It still serves, but new calls should go elsewhere.
           title: avoid
           type: boolean
         chainId:

@@ -139,6 +139,8 @@ type fakeChain struct {
 	// healthySince is in Unix milliseconds.
 	healthySince atomic.Int64
 	ledgerTime   atomic.Uint64
+	// hasLeader makes Health name an ordering leader.
+	hasLeader atomic.Bool
 	// staleness applies while the chain is healthy.
 	staleness atomic.Int64
 	maxLag    atomic.Int64
@@ -151,7 +153,11 @@ func (c *fakeChain) LedgerTime() block.Timestamp { return block.Timestamp(c.ledg
 func (c *fakeChain) View() *chain.View { return c.view.Load() }
 
 func (c *fakeChain) Health() client.Health {
-	return client.Health{Healthy: !c.lacksMajority.Load(), Since: time.UnixMilli(c.healthySince.Load())}
+	health := client.Health{Healthy: !c.lacksMajority.Load(), Since: time.UnixMilli(c.healthySince.Load())}
+	if c.hasLeader.Load() {
+		health.Leader = "orderer-1"
+	}
+	return health
 }
 
 func (c *fakeChain) GetMaxLag() time.Duration { return time.Duration(c.maxLag.Load()) }
@@ -186,6 +192,7 @@ func (c *fakeChain) commit(change func(*chain.View)) {
 }
 
 type fixture struct {
+	isCatchingUp  atomic.Bool
 	node          *fakeNode
 	chain         *fakeChain
 	gateway       *Gateway
@@ -248,7 +255,7 @@ func newFixtureWithoutServer(t testing.TB, node backend.Node, services ...func(*
 	f.condition.Store(new(peers.Condition))
 	f.gateway = New(Options{
 		Node: node, Chain: f.chain, Services: services, Metrics: f.metrics, MemoryBytes: testMemoryBytes,
-		GetCondition: f.condition.Load, NewPeerTLSConfig: func() *tls.Config { return nil },
+		GetCondition: f.condition.Load, IsCatchingUp: f.isCatchingUp.Load, NewPeerTLSConfig: func() *tls.Config { return nil },
 	})
 	t.Cleanup(f.gateway.Drain)
 	return f

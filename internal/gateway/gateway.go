@@ -60,6 +60,8 @@ type Options struct {
 	GRPCPort int
 	// GetCondition compares the node's speed with its peers'.
 	GetCondition func() *peers.Condition
+	// IsCatchingUp, if set, reports whether the node's replicas are replaying the blocks of an outage.
+	IsCatchingUp func() bool
 	// GetFenceState is that of backend.Ledger.
 	GetFenceState func() (isUnchecked, hasCause bool)
 	// GetSuspensionCause is that of backend.Ledger.
@@ -136,7 +138,9 @@ func New(options Options) *Gateway {
 	}
 	g.relay = relay.Start(g.draining, relay.Options{GetCondition: g.getRelayCondition, NewTLSConfig: options.NewPeerTLSConfig, Logger: g.logger})
 	describeNode := func(routing *pollardv1.GetRoutingResponse) {
-		routing.GrpcPort, routing.Avoid = uint32(options.GRPCPort), g.checkPreferred() != nil
+		routing.GrpcPort = uint32(options.GRPCPort)
+		// /readyz ignores the replicas: unlike an SDK, a load balancer has no fallback if all nodes catch up at once.
+		routing.Avoid = g.checkPreferred() != nil || options.IsCatchingUp != nil && options.IsCatchingUp()
 	}
 
 	server := connect.NewServer(g.interceptCall)

@@ -23,6 +23,7 @@ var (
 	errStarved      = connect.NewError(connect.CodeUnavailable, "this node is starved of CPU time: use another endpoint")
 	errNotMember    = connect.NewError(connect.CodeUnavailable, "this node is not in the cluster's configuration")
 	errReconnecting = errors.New("this node has just reached the orderers, but not yet every shard's leader")
+	errStaleView    = errors.New("this node has reached the orderers again, but has not yet received all of the chain that it has missed")
 	errOldConfig    = connect.NewError(connect.CodeUnavailable, "this node is cut off from the orderers and lacks a change of the configuration: use another endpoint")
 )
 
@@ -62,6 +63,10 @@ func (g *Gateway) checkPreferred() error {
 	}
 	if g.getCondition().IsStarved {
 		return errStarved
+	}
+	// Such a node refuses operations until it has confirmed their tokens, although its height advances.
+	if g.ledger.Chain.Health().Leader != "" && !auth.HasRecentConfig(g.ledger) {
+		return errStaleView
 	}
 	if len(g.getRelayCondition().Faster) > 0 || g.relay.IsRelaying() {
 		return relay.ErrSlow

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -29,6 +31,24 @@ func TestReconnectedNodeIsReadyOnceItHearsEveryLeader(t *testing.T) {
 			t.Errorf("/readyz has status %d after %+v, where node-1 leads", code, step)
 		}
 	}
+}
+
+func TestReturningNodeIsAvoidedUntilItHasCaughtUp(t *testing.T) {
+	f := newFixture(t)
+	f.chain.hasLeader.Store(true)
+	f.chain.staleness.Store(int64(auth.MaxTokenStaleness + time.Second))
+	f.requireAvoided(t, true)
+
+	f.chain.staleness.Store(0)
+	f.isCatchingUp.Store(true)
+	routing, err := f.newClient("read").GetRouting(t.Context(), &pollardv1.GetRoutingRequest{})
+	requireNoError(t, err)
+	if code := f.getStatusCode(t, "/readyz"); !routing.GetAvoid() || code != http.StatusOK {
+		t.Errorf("while the replicas catch up, avoid is %t and /readyz has status %d, expected true and 200", routing.GetAvoid(), code)
+	}
+
+	f.isCatchingUp.Store(false)
+	f.requireAvoided(t, false)
 }
 
 func TestOnlyAMemberOfAnUnsealedClusterWithAMajorityBlocksARestore(t *testing.T) {

@@ -164,6 +164,10 @@ func (n *Node) Dispatcher() *dispatcher.Dispatcher { return n.dispatcher }
 // GetForwardMeter returns the meter of the operations that await their leader's answer.
 func (n *Node) GetForwardMeter() *congestion.Meter { return n.forwardMeter }
 
+// IsCatchingUp reports whether the node's replicas are replaying what they have missed in an outage. Meanwhile its reads go to
+// other replicas, and the leaders' answers queue behind the bodies. See journal/region-loss-and-return.md.
+func (n *Node) IsCatchingUp() bool { return n.catchUpCount.Load() > 0 && n.ordering.HasRecentOutage() }
+
 // HandleMessage is the node's wire.Handler.
 func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
 	// A forced recovery needs the nodes that have no view yet.

@@ -70,6 +70,28 @@ func TestShardReturnsOnlyOnceTheNodeHasStoppedReplaying(t *testing.T) {
 	}
 }
 
+func TestNodeIsCatchingUpFromAnOutageUntilItHasReplayedItsBlocks(t *testing.T) {
+	t.Parallel()
+	s := &slowReplay{scenario: startScenario(t)}
+	requireCatchingUp := func(phase string, expected bool) {
+		if actual := s.nodes[0].node.IsCatchingUp(); actual != expected {
+			t.Errorf("%s, IsCatchingUp is %t, expected %t", phase, actual, expected)
+		}
+	}
+	s.network.Filter = s.filterMessage
+	heal := s.isolate(s.nodes[0])
+	s.addBlocks(3, 15)
+	heal()
+	s.replayBlocks(5)
+	requireCatchingUp("while shard 1 is replayed", true)
+	s.replayBlocks(15)
+	requireCatchingUp("after the replay", false)
+	s.lastNumber = s.nodes[2].node.Ordering().View().Shards[1].Number
+	s.runFor(15 * time.Second)
+	s.addBlocks(3, 8)
+	requireCatchingUp("while a replica lags without an outage", false)
+}
+
 func TestHistoryIsCopiedOnlyOnceTheNodeHasStoppedReplaying(t *testing.T) {
 	t.Parallel()
 	s := &slowReplay{scenario: startScenario(t, copyStateFirst, func(p *parameters) {
@@ -80,6 +102,11 @@ func TestHistoryIsCopiedOnlyOnceTheNodeHasStoppedReplaying(t *testing.T) {
 	s.addBlocks(2, 50)
 	s.addBlocks(3, 30)
 	s.deleteStores(s.nodes[:1])
+	// Until node-1 hears its peers, it also replays shard 0. If that overtook the copy, no history would be missing.
+	s.dropMessages(func(message proto.Message) bool {
+		request, isRequest := message.(*wire.BodyRequest)
+		return isRequest && request.GetShard() == 0 && request.GetFirstNumber() == 1
+	})
 	restart()
 	s.replayBlocks(15)
 	if s.hasRequestedHistory {

@@ -82,7 +82,7 @@ type GetRoutingResponse struct {
 	UnenrolledNames    []string `protobuf:"bytes,82,rep,name=unenrolled_names,json=unenrolledNames,proto3" json:"unenrolled_names,omitempty"`
 	// A second API port of this node, or 0.
 	GrpcPort uint32 `protobuf:"varint,10,opt,name=grpc_port,json=grpcPort,proto3" json:"grpc_port,omitempty"`
-	// This node is stopping, or is much slower than another. It still serves, but new calls should go elsewhere.
+	// This node is stopping, catching up, or much slower than another. It still serves, but new calls should go elsewhere.
 	Avoid         bool `protobuf:"varint,11,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

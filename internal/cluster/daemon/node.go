@@ -83,6 +83,7 @@ func (d *daemon) startNode() (*service, error) {
 		ChangeLimitRules:   adminService.ChangeLimitRules,
 		GetProverWait:      func() time.Duration { return ledgerNode.Dispatcher().Status().QueueWait },
 		GetCondition:       ledgerNode.GetCondition,
+		IsCatchingUp:       ledgerNode.IsCatchingUp,
 		GetFenceState:      ledgerNode.GetFenceState,
 		ReadColdBlock:      ledgerNode.ReadColdBlock,
 		GetSuspensionCause: ledgerNode.GetSuspensionCause,

@@ -8,6 +8,13 @@ import (
 // maxLeaderlessTicks (400 ms) without a source that has a leader make the node unhealthy. An election is shorter.
 const maxLeaderlessTicks = 16
 
+const (
+	// An outage is a time of minOutageTime without a confirmed read, which exceeds an ordering failover.
+	minOutageTime = 2 * time.Second
+	// An outage counts as recent for its own length, and at least for minOutageMemory.
+	minOutageMemory = 30 * time.Second
+)
+
 // Health describes the node's connection to the orderers.
 type Health struct {
 	// Healthy means that the stream is fresh and comes from an orderer that has, or has just had, a leader.
@@ -25,6 +32,8 @@ type healthState struct {
 	isElecting atomic.Bool
 	// confirmedAt is the time before which the view lacks nothing that was committed. It never decreases.
 	confirmedAt atomic.Pointer[clockReading]
+	// outageExpiry is the time until which the last outage is recent.
+	outageExpiry atomic.Pointer[time.Time]
 
 	// These belong to the loop. leaderName is from the source's last heartbeat that had a leader, and leaderlessTicks counts from then.
 	leaderName      string
@@ -34,6 +43,32 @@ type healthState struct {
 func (h *healthState) initialize(now time.Time) {
 	h.published.Store(&Health{Since: now})
 	h.confirmedAt.Store(new(clockReading))
+	h.outageExpiry.Store(new(time.Time))
+}
+
+// measureOutage returns the time from the last confirmation until now, or 0 if that is no outage. A start is none.
+func (h *healthState) measureOutage(now time.Time) time.Duration {
+	if confirmedAt := h.confirmedAt.Load().monotonicTime; !confirmedAt.IsZero() && now.Sub(confirmedAt) > minOutageTime {
+		return now.Sub(confirmedAt)
+	}
+	return 0
+}
+
+// recordConfirmation takes the start of a read that is confirmed at now.
+func (h *healthState) recordConfirmation(start clockReading, now time.Time) {
+	if !start.monotonicTime.After(h.confirmedAt.Load().monotonicTime) {
+		return
+	}
+	if outage := h.measureOutage(now); outage > 0 {
+		h.outageExpiry.Store(new(now.Add(max(outage, minOutageMemory))))
+	}
+	h.confirmedAt.Store(&start)
+}
+
+// HasRecentOutage reports whether the node is without the chain, or has lately been. The caller must confirm reads regularly.
+func (c *Client) HasRecentOutage() bool {
+	now := c.loop.Now()
+	return c.health.measureOutage(now) > 0 || now.Before(*c.health.outageExpiry.Load())
 }
 
 // Health returns the state of the connection to the orderers.

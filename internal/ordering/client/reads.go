@@ -244,9 +244,7 @@ func (c *Client) completeReads() {
 	c.reads.confirmed = slices.DeleteFunc(c.reads.confirmed, func(pending read) bool {
 		isExposed := pending.index <= c.stream.exposedIndex && c.View() != nil
 		if isExposed {
-			if pending.startTime.After(c.health.confirmedAt.Load().monotonicTime) {
-				c.health.confirmedAt.Store(&clockReading{pending.startTime, pending.startWallTime})
-			}
+			c.health.recordConfirmation(clockReading{pending.startTime, pending.startWallTime}, c.loop.Now())
 			c.reads.pacer.FinishCall()
 			pending.done(c.View().Height, nil)
 		}

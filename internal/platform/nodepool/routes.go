@@ -1,7 +1,6 @@
 package nodepool
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -100,14 +99,35 @@ func (p *Pool) listTargets() (targets []Target, nearCount int) {
 	if len(nodes) == 0 {
 		return nil, 0
 	}
-	nearest := slices.MinFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	maxRoundTrip := p.computeMaxNearRoundTrip(nodes)
 	var distant []Target
 	for _, node := range nodes {
-		if target := (Target{Node: node, Available: node.available}); node.roundTrip <= nearest.roundTrip+maxNearDelay {
+		if target := (Target{Node: node, Available: node.available}); node.roundTrip <= maxRoundTrip {
 			targets = append(targets, target)
 		} else {
 			distant = append(distant, target)
 		}
 	}
 	return append(targets, distant...), len(targets)
+}
+
+// computeMaxNearRoundTrip returns the round trip up to which usableNodes, at least one, are near. If fewer than half of the
+// nearest region's nodes are usable, further regions count as near too. The first node of a returning region would otherwise
+// get the calls of the whole region.
+func (p *Pool) computeMaxNearRoundTrip(usableNodes []*Node) time.Duration {
+	var roundTrips []time.Duration
+	for _, node := range usableNodes {
+		roundTrips = append(roundTrips, node.roundTrip)
+	}
+	slices.Sort(roundTrips)
+	maxRoundTrip, regionNodeCount := roundTrips[0]+maxNearDelay, 0
+	for _, node := range p.nodes {
+		if node.roundTrip > 0 && (node.roundTrip-roundTrips[0]).Abs() <= maxNearDelay {
+			regionNodeCount++
+		}
+	}
+	if last := roundTrips[min((regionNodeCount-1)/2, len(roundTrips)-1)]; last > maxRoundTrip {
+		return last + maxNearDelay
+	}
+	return maxRoundTrip
 }

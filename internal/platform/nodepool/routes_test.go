@@ -2,6 +2,7 @@ package nodepool
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +36,26 @@ func TestReadsGoToNearNodesAndOperationsToLeaders(t *testing.T) {
 		}
 		if actual, expected := fmt.Sprint(readers, leaders), fmt.Sprintf("[%s] [%s]", test.expectedReaders, test.expectedLeaders); actual != expected {
 			t.Errorf("without %q and avoiding %q, the targets of reads and operations are %s, expected %s", test.unavailable, test.avoided, actual, expected)
+		}
+	}
+}
+
+func TestFirstNodesOfAReturningRegionShareItsCallsWithTheNextRegion(t *testing.T) {
+	const regionSize, shardCount = 8, 64
+	for usableCount, expectedShardCounts := range map[int][3]int{0: {0, 64, 0}, 1: {8, 56, 0}, 3: {18, 46, 0}, 4: {64, 0, 0}, 8: {64, 0, 0}} {
+		p := &Pool{shards: slices.Repeat([]*pollardv1.ShardRoute{{}}, shardCount)}
+		for index := range 3 * regionSize {
+			roundTrip := time.Millisecond + time.Duration(index/regionSize)*30*time.Millisecond
+			p.nodes = append(p.nodes, &Node{health: health{roundTrip: roundTrip, available: t.Context(), isAvoided: usableCount <= index && index < regionSize}})
+		}
+		p.publishRoutes()
+		routes := p.routes.Load()
+		var shardCounts [3]int
+		for account := range uint64(shardCount) {
+			shardCounts[slices.Index(p.nodes, routes.Targets[routes.SelectReadTarget(account, nil)].Node)/regionSize]++
+		}
+		if shardCounts != expectedShardCounts {
+			t.Errorf("with %d of %d near nodes, the regions get the reads of %v shards, expected %v", usableCount, regionSize, shardCounts, expectedShardCounts)
 		}
 	}
 }

@@ -171,6 +171,9 @@ func (r *Replica) ApplyUpdate(update *client.Update) {
 	}
 	r.committer.advance()
 	r.leadership.load()
+	if update.Snapshot != nil {
+		r.catchUp.tick() // The node's view is current from now on, and no caller may return before the next tick.
+	}
 }
 
 // HandleMessage handles a message from a node, which may be this one.
