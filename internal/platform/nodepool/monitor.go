@@ -48,7 +48,7 @@ type health struct {
 	failure  error
 	failedAt time.Time
 
-	// isAvoided means that the node has asked callers to use another.
+	// isAvoided means that the node has asked callers to use another, or has returned and is still behind the others.
 	isAvoided bool
 
 	probing       bool
@@ -72,6 +72,8 @@ type monitor struct {
 	lastAnswerTick int
 	refreshCount   int
 	reconnectIndex int
+	// recentHeights are the greatest of the available nodes, at most staleTicks ago and staleTicks before that.
+	recentHeights [2]uint64
 }
 
 func (p *Pool) runMonitor() {
@@ -97,6 +99,9 @@ func (p *Pool) handleTick() {
 	for _, node := range p.nodes {
 		p.checkSilence(node)
 	}
+	if p.tick%staleTicks == 0 {
+		p.recordRecentHeight()
+	}
 	if p.tick-p.lastUsedTick > idleTicks {
 		return
 	}
@@ -107,6 +112,15 @@ func (p *Pool) handleTick() {
 		p.reconnectIndex = (p.reconnectIndex + 1) % len(p.nodes)
 		if node := p.nodes[p.reconnectIndex]; (!node.isAvailable() || node.isAvoided) && (node.lastProbeTick == 0 || p.tick >= node.lastProbeTick+refreshTicks) && p.startProbe(node) {
 			started++
+		}
+	}
+}
+
+func (p *Pool) recordRecentHeight() {
+	p.recentHeights = [2]uint64{0, p.recentHeights[0]}
+	for _, node := range p.nodes {
+		if node.isAvailable() {
+			p.recentHeights[0] = max(p.recentHeights[0], node.height)
 		}
 	}
 }
@@ -217,7 +231,9 @@ func (p *Pool) finishProbe(node *Node, routing *pollardv1.GetRoutingResponse, ro
 		node.roundTrip = roundTrip
 	}
 	node.probeWait.MinTimeout, node.probeWait.MaxTimeout = minProbeWait+node.roundTrip, maxProbeWait+2*node.roundTrip
-	node.isAvoided = routing.GetAvoid()
+	// After a partition, callers may reach a node before it reaches the orderers and can tell that it is behind.
+	isBehind := (node.isAvoided || !node.isAvailable()) && routing.GetHeight() < p.recentHeights[1]
+	node.isAvoided = routing.GetAvoid() || isBehind
 	if !node.isAvailable() {
 		node.probeWait.Observe()
 		node.available, node.cancelAvailable = context.WithCancelCause(p.ctx)

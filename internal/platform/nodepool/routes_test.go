@@ -59,3 +59,20 @@ func TestFirstNodesOfAReturningRegionShareItsCallsWithTheNextRegion(t *testing.T
 		}
 	}
 }
+
+func TestReturningNodeGetsNoCallsWhileItsHeightIsOld(t *testing.T) {
+	current, returning := &Node{health: health{available: t.Context(), height: 900}}, &Node{}
+	p := &Pool{ctx: t.Context(), nodes: []*Node{current, returning}, options: Options{revocations: new(revocationList)}}
+	p.recordRecentHeight()
+	current.height = 1000
+	p.recordRecentHeight()
+	for _, step := range []struct {
+		height        uint64
+		expectedCount int
+	}{{100, 1}, {500, 1}, {950, 2}} {
+		p.finishProbe(returning, &pollardv1.GetRoutingResponse{Height: step.height, ShardCount: 1, Shards: []*pollardv1.ShardRoute{{}}}, time.Millisecond, nil)
+		if count := len(p.routes.Load().Targets); count != step.expectedCount {
+			t.Errorf("with the returning node at height %d, the routes have %d targets, expected %d", step.height, count, step.expectedCount)
+		}
+	}
+}
