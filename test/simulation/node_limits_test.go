@@ -100,3 +100,26 @@ func TestFirstCandidateKeepsAStandbyForALargeShard(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStandbyStartsWhileTheFollowersAreNoMajority(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, func(p *parameters) { p.shardTuning.StandbyAccounts = 1 })
+	hasStandby := map[string]bool{}
+	s.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+		if heartbeat, isHeartbeat := message.(*wire.NodeHeartbeat); isHeartbeat && len(heartbeat.GetReplicas()) > 0 {
+			status := heartbeat.GetReplicas()[0]
+			hasStandby[from.Name] = status.GetWarm() && !status.GetLeading()
+		}
+		return true
+	}
+	restartLeader := s.crash(s.nodes[0])
+	s.runFor(10 * time.Second)
+	if hasStandby["node-2"] || hasStandby["node-3"] {
+		t.Errorf("without node-1, the standbys of shard 0 are %v, expected none", hasStandby)
+	}
+	restartLeader()
+	s.runFor(15 * time.Second)
+	if !hasStandby["node-2"] && !hasStandby["node-3"] {
+		t.Errorf("after node-1 has returned, the standbys of shard 0 are %v, expected one", hasStandby)
+	}
+}

@@ -67,6 +67,8 @@ func (c *candidate) tick() {
 	}
 	c.standby.commitRate -= c.standby.commitRate / uint64(time.Second/election.TickInterval)
 	isUseful := decision.IsFirstCandidate && accountCount >= c.env.Tuning.StandbyAccounts && c.standby.commitRate <= maxRate
+	// A tree costs seconds of a core, which the survivors of a region's loss need for payments.
+	isUseful = isUseful && (c.standby.current != nil || c.canSurviveLeader())
 	if isUseful || decision.IsSuccessor || c.leadership.isLeading() {
 		c.usefulTicks, c.uselessTicks = c.usefulTicks+1, 0
 	} else {
@@ -77,6 +79,14 @@ func (c *candidate) tick() {
 	} else if c.uselessTicks >= standbyEndTicks {
 		c.standby.discard()
 	}
+}
+
+// canSurviveLeader reports whether the working followers are a majority, without which no failover can use a standby.
+func (c *candidate) canSurviveLeader() bool {
+	leaderName := c.env.getStatus().Leader
+	return c.env.hasMajority(func(member *peers.Member) bool {
+		return member.Name != leaderName && member.IsConnected && member.Status.GetEligible()
+	})
 }
 
 func (c *candidate) runElection(step func(*election.Input) election.Decision) election.Decision {

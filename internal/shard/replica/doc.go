@@ -22,5 +22,5 @@
 //
 // On a shard with at least 131,072 accounts, the first candidate keeps the Merkle tree that a leader needs (standby.go).
 // That costs 32 bytes for each account and a second execution of each block, so it is given up while the shard commits over
-// 1/128 of its account count each second.
+// 1/128 of its account count each second. None starts while the followers are no majority.
 package replica
