@@ -1,6 +1,7 @@
 package nodepool
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -111,23 +112,26 @@ func (p *Pool) listTargets() (targets []Target, nearCount int) {
 	return append(targets, distant...), len(targets)
 }
 
-// computeMaxNearRoundTrip returns the round trip up to which usableNodes, at least one, are near. If fewer than half of the
-// nearest region's nodes are usable, further regions count as near too. The first node of a returning region would otherwise
-// get the calls of the whole region.
+// computeMaxNearRoundTrip returns the round trip up to which usableNodes, at least one, are near. While fewer than half of the
+// nearest region's nodes are usable, all nodes count as near. The next region would otherwise serve the callers of two, and the
+// first node of a returning region those of all its neighbours.
 func (p *Pool) computeMaxNearRoundTrip(usableNodes []*Node) time.Duration {
-	var roundTrips []time.Duration
-	for _, node := range usableNodes {
-		roundTrips = append(roundTrips, node.roundTrip)
-	}
-	slices.Sort(roundTrips)
-	maxRoundTrip, regionNodeCount := roundTrips[0]+maxNearDelay, 0
+	shortest := usableNodes[0].roundTrip
 	for _, node := range p.nodes {
-		if node.roundTrip > 0 && (node.roundTrip-roundTrips[0]).Abs() <= maxNearDelay {
-			regionNodeCount++
+		if node.roundTrip > 0 {
+			shortest = min(shortest, node.roundTrip)
 		}
 	}
-	if last := roundTrips[min((regionNodeCount-1)/2, len(roundTrips)-1)]; last > maxRoundTrip {
-		return last + maxNearDelay
+	countNear := func(nodes []*Node) (count int) {
+		for _, node := range nodes {
+			if shortest <= node.roundTrip && node.roundTrip <= shortest+maxNearDelay {
+				count++
+			}
+		}
+		return count
 	}
-	return maxRoundTrip
+	if 2*countNear(usableNodes) < countNear(p.nodes) {
+		return math.MaxInt64
+	}
+	return shortest + maxNearDelay
 }

@@ -17,7 +17,7 @@ func TestReadsGoToNearNodesAndOperationsToLeaders(t *testing.T) {
 	for _, test := range []struct{ unavailable, avoided, expectedReaders, expectedLeaders string }{
 		{"", "", "a1 a1 a2 a1 a2 a2", "c1 a1 b1 c2 a2 b2"},
 		{"c1 c2", "", "a1 a1 a2 a1 a2 a2", "a1 a1 b1 a1 a2 b2"},
-		{"a1", "a2", "b1 b2 b1 b1 b2 b2", "c1 b2 b1 c2 b2 b2"},
+		{"a1", "a2", "c1 c1 b1 c2 b1 b2", "c1 c1 b1 c2 b1 b2"},
 	} {
 		p := &Pool{byEndpoint: map[string]*Node{}}
 		for _, name := range names {
@@ -40,9 +40,9 @@ func TestReadsGoToNearNodesAndOperationsToLeaders(t *testing.T) {
 	}
 }
 
-func TestFirstNodesOfAReturningRegionShareItsCallsWithTheNextRegion(t *testing.T) {
+func TestAllRegionsShareTheCallsOfOneThatHasFewUsableNodes(t *testing.T) {
 	const regionSize, shardCount = 8, 64
-	for usableCount, expectedShardCounts := range map[int][3]int{0: {0, 64, 0}, 1: {8, 56, 0}, 3: {18, 46, 0}, 4: {64, 0, 0}, 8: {64, 0, 0}} {
+	for usableCount, expectedShardCounts := range map[int][3]int{0: {0, 32, 32}, 1: {4, 32, 28}, 3: {12, 28, 24}, 4: {64, 0, 0}, 8: {64, 0, 0}} {
 		p := &Pool{shards: slices.Repeat([]*pollardv1.ShardRoute{{}}, shardCount)}
 		for index := range 3 * regionSize {
 			roundTrip := time.Millisecond + time.Duration(index/regionSize)*30*time.Millisecond
