@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -25,25 +26,31 @@ import (
 )
 
 var (
-	regionRate     = flag.Int("region-rate", 3000, "in BenchmarkRegions, the payments a second of all callers, who also read twice for each")
-	regionShards   = flag.Int("region-shards", 12, "in BenchmarkRegions, the number of shards")
-	regionAccounts = flag.Int("region-accounts", 120_000, "in BenchmarkRegions, the number of accounts")
-	faultPhase     = flag.Duration("fault-phase", 8*time.Second, "in BenchmarkRegions, the duration of a fault")
-	returnPhase    = flag.Duration("return-phase", 12*time.Second, "in BenchmarkRegions, the duration of the load after a fault")
-	regionNodes    = flag.Int("region-nodes", 2, "in BenchmarkRegions, the nodes of each region")
-	regionWorkers  = flag.Int("region-workers", 8, "in BenchmarkRegions, the sleeping prover workers of each region")
-	leaderZone     = flag.String("leader-zone", "", "in BenchmarkRegions, the argument of `pollard cluster set-leader-zone`")
-	generatorFlags = flag.String("generator-flags", "", "in BenchmarkRegions, further flags of `pollard bench`")
-	routeFlags     = flag.String("route-flags", "", "in BenchmarkRegions, flags of `ip route` for the links, such as initcwnd")
-	kernelSettings = flag.String("sysctl", "", "in BenchmarkRegions, a `file` of kernel settings for each region")
+	regionRate      = flag.Int("region-rate", 3000, "in BenchmarkRegions, the payments a second of all callers, who also read twice for each")
+	regionShards    = flag.Int("region-shards", 12, "in BenchmarkRegions, the number of shards")
+	regionAccounts  = flag.Int("region-accounts", 120_000, "in BenchmarkRegions, the number of accounts")
+	faultPhase      = flag.Duration("fault-phase", 8*time.Second, "in BenchmarkRegions, the duration of a fault")
+	returnPhase     = flag.Duration("return-phase", 12*time.Second, "in BenchmarkRegions, the duration of the load after a fault")
+	regionNodes     = flag.Int("region-nodes", 2, "in BenchmarkRegions, the nodes of each region")
+	regionWorkers   = flag.Int("region-workers", 8, "in BenchmarkRegions, the sleeping prover workers of each region")
+	regionProofTime = flag.Duration("region-proof-time", 200*time.Millisecond, "in BenchmarkRegions, the time for which a prover sleeps")
+	regionNodeCores = flag.Int("region-node-cores", 0, "in BenchmarkRegions, the number of cores to which each node is bound, or 0")
+	leaderZone      = flag.String("leader-zone", "", "in BenchmarkRegions, the argument of `pollard cluster set-leader-zone`")
+	generatorFlags  = flag.String("generator-flags", "", "in BenchmarkRegions, further flags of `pollard bench`")
+	routeFlags      = flag.String("route-flags", "", "in BenchmarkRegions, flags of `ip route` for the links, such as initcwnd")
+	kernelSettings  = flag.String("sysctl", "", "in BenchmarkRegions, a `file` of kernel settings for each region")
 )
 
-// regionRoundTrips are the distances between the regions a, b and c.
+// regionRoundTrips are the distances between the regions a, b and c, and d, which has only callers and is beside a.
 var regionRoundTrips = [][]time.Duration{
-	{0, 30 * time.Millisecond, 60 * time.Millisecond},
-	{30 * time.Millisecond, 0, 70 * time.Millisecond},
-	{60 * time.Millisecond, 70 * time.Millisecond, 0},
+	{0, 30 * time.Millisecond, 60 * time.Millisecond, 0},
+	{30 * time.Millisecond, 0, 70 * time.Millisecond, 30 * time.Millisecond},
+	{60 * time.Millisecond, 70 * time.Millisecond, 0, 60 * time.Millisecond},
+	{0, 30 * time.Millisecond, 60 * time.Millisecond, 0},
 }
+
+// regionCount excludes d.
+const regionCount = 3
 
 // The load of BenchmarkRegions begins with these phases, of which the first is not measured.
 const (
@@ -58,6 +65,8 @@ type regionalCluster struct {
 	b       *testing.B
 	binary  string
 	regions []*region
+	// callerRegion is d.
+	callerRegion *region
 	// locations has the region of each process.
 	locations map[string]*region
 }
@@ -97,17 +106,18 @@ func BenchmarkRegions(b *testing.B) {
 				if name == "node emptied" {
 					process.EraseData(b)
 				}
-				return func() { harness.RequireNoError(b, process.StartFromThread(c.locations[process.Name].enterNamespace)) }
+				return func() { harness.RequireNoError(b, c.startProcess(process)) }
 			})
 		})
 	}
-	for index := range regionRoundTrips {
+	b.Run("region a cut off from its callers", func(b *testing.B) {
+		c := startRegionalCluster(b)
+		c.measureFault([]*region{c.callerRegion, c.regions[1], c.regions[2]}, c.regions[0].cutOff)
+	})
+	for index := range regionCount {
 		b.Run(fmt.Sprintf("region %c cut off", 'a'+index), func(b *testing.B) {
 			c := startRegionalCluster(b)
-			c.measureFault(slices.Delete(slices.Clone(c.regions), index, index+1), func() func() {
-				c.regions[index].isCutOff.Store(true)
-				return func() { c.regions[index].isCutOff.Store(false) }
-			})
+			c.measureFault(slices.Delete(slices.Clone(c.regions), index, index+1), c.regions[index].cutOff)
 		})
 	}
 }
@@ -158,7 +168,9 @@ func startConfiguredRegions(b *testing.B) []*region {
 }
 
 func startRegionalCluster(b *testing.B) *regionalCluster {
-	c := &regionalCluster{Cluster: &harness.Cluster{Directory: b.TempDir()}, b: b, binary: harness.GetBinary(b), regions: startConfiguredRegions(b)}
+	c := &regionalCluster{Cluster: &harness.Cluster{Directory: b.TempDir()}, b: b, binary: harness.GetBinary(b)}
+	regions := startConfiguredRegions(b)
+	c.regions, c.callerRegion = regions[:regionCount], regions[regionCount]
 	topology, locations := map[string][]map[string]any{}, map[string]*region{}
 	c.locations = locations
 	addProcess := func(role string, location *region) map[string]any {
@@ -181,13 +193,14 @@ func startRegionalCluster(b *testing.B) *regionalCluster {
 	topologyPath := filepath.Join(b.TempDir(), "topology.yaml")
 	harness.RequireNoError(b, os.WriteFile(topologyPath, content, 0o600))
 	b.Setenv(testproof.SleepVariable, "1")
-	harness.RunCommand(b, "init", "--topology", topologyPath, "--cluster-dir", c.Directory, fmt.Sprint("--accounts=", *regionAccounts), fmt.Sprint("--shards=", *regionShards)).RequireSuccess(b)
+	harness.RunCommand(b, "init", "--topology", topologyPath, "--cluster-dir", c.Directory,
+		fmt.Sprint("--accounts=", *regionAccounts), fmt.Sprint("--shards=", *regionShards), fmt.Sprint("--proof-time=", *regionProofTime)).RequireSuccess(b)
 
 	directory, err := config.Open(c.Directory)
 	harness.RequireNoError(b, err)
 	for _, member := range directory.Processes {
 		process := &harness.Process{ProcessRecord: launcher.NewProcessRecord(directory, member, launcher.Options{Executable: c.binary})}
-		harness.RequireNoError(b, process.StartFromThread(locations[member.Name].enterNamespace))
+		harness.RequireNoError(b, c.startProcess(process))
 		b.Cleanup(func() { process.Kill(b) })
 		c.Processes = append(c.Processes, process)
 	}
@@ -201,6 +214,23 @@ func startRegionalCluster(b *testing.B) *regionalCluster {
 	}
 	c.waitForStableLeaders()
 	return c
+}
+
+// startProcess starts process in its region and, with regionNodeCores, a node on its own range of the cores.
+func (c *regionalCluster) startProcess(process *harness.Process) error {
+	return process.StartFromThread(func() error {
+		var nodeNumber int
+		if _, err := fmt.Sscanf(process.Name, "node-%d", &nodeNumber); err == nil && *regionNodeCores > 0 {
+			var cores unix.CPUSet
+			for offset := range *regionNodeCores {
+				cores.Set((nodeNumber-1)**regionNodeCores + offset)
+			}
+			if err := unix.SchedSetaffinity(0, &cores); err != nil {
+				return fmt.Errorf("bind %s to %d cores: %w", process.Name, *regionNodeCores, err)
+			}
+		}
+		return c.locations[process.Name].enterNamespace()
+	})
 }
 
 func (c *regionalCluster) runClient(location *region, arguments ...string) ([]byte, error) {

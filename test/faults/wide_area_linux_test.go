@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,10 +22,11 @@ const (
 	tunnelName = "wan"
 	// maxDelayedPackets holds 70 ms of 300 MB/s. Further packets are dropped.
 	maxDelayedPackets = 1 << 14
-	tunnelMTU         = 1500
 	// destinationRegionOffset is that of the third byte of an IPv4 packet's destination, which is the region's index.
 	destinationRegionOffset = 18
 )
+
+var tunnelMTU = flag.Int("region-mtu", 1500, "in BenchmarkRegions, the largest packet between regions, in bytes; 60000 saves CPU time at high rates")
 
 // region is a network namespace with one address. Its only route to the others is a TUN device.
 type region struct {
@@ -90,11 +93,17 @@ func (r *region) createNamespace() (err error) {
 	r.tunnel = os.NewFile(uintptr(descriptor), tunnelName)
 	command := exec.Command("ip", "-batch", "-")
 	command.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %s/16 dev %s\nlink set %[2]s mtu %d txqueuelen %d up\n",
-		r.address, tunnelName, tunnelMTU, maxDelayedPackets))
+		r.address, tunnelName, *tunnelMTU, maxDelayedPackets))
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("ip: %w: %s", err, output)
 	}
 	return nil
+}
+
+// cutOff drops the region's packets until heal is called.
+func (r *region) cutOff() (heal func()) {
+	r.isCutOff.Store(true)
+	return func() { r.isCutOff.Store(false) }
 }
 
 // enterNamespace moves the calling thread into the region.
@@ -128,15 +137,14 @@ func (r *region) delayPackets(links []chan delayedPacket, roundTrips []time.Dura
 			close(link)
 		}
 	}()
-	for {
-		packet := make([]byte, tunnelMTU)
+	for packet := make([]byte, *tunnelMTU); ; {
 		size, err := r.tunnel.Read(packet)
 		if err != nil {
 			return
 		}
 		if index := int(packet[destinationRegionOffset]); packet[0]>>4 == 4 && index < len(links) {
 			select {
-			case links[index] <- delayedPacket{packet[:size], time.Now().Add(roundTrips[index] / 2)}:
+			case links[index] <- delayedPacket{bytes.Clone(packet[:size]), time.Now().Add(roundTrips[index] / 2)}:
 			default:
 			}
 		}
