@@ -17,8 +17,8 @@ func Plan(nodes []*wire.NodeConfig, shardCount, replicaCount int) ([]*wire.Place
 // Rebalance returns the target placements for nodes, keeping as many of the current replicas as it
 // can. Nodes that are draining, absent or not listed get no replica, and the result has no learners.
 // In order of priority: a shard's replicas are in different zones, its leader is in its zone of leaderZones,
-// nodes hold equally many replicas, nodes lead equally many shards, and the shards of one leader fail over to
-// different nodes. Rebalancing the result changes nothing.
+// nodes hold equally many replicas, nodes lead equally many shards, the shards of one leader fail over to
+// different nodes, and the other zones lead equally many after a zone's loss. Rebalancing the result changes nothing.
 func Rebalance(nodes []*wire.NodeConfig, current []*wire.Placement, replicaCount int, leaderZones map[uint32]string) ([]*wire.Placement, error) {
 	p := newPlanner(nodes, current, replicaCount, leaderZones)
 	if len(p.nodes) < replicaCount {
@@ -242,23 +242,6 @@ func (p *planner) moveOneFront(lists [][]int) bool {
 		}
 	}
 	return false
-}
-
-// spreadSuccessors varies the second replica, which takes over first, among the shards of each leader.
-func (p *planner) spreadSuccessors(candidates [][]int) {
-	followersByLeader := make([][][]int, len(p.nodes))
-	for shard, replicas := range p.shards {
-		if len(candidates[shard]) > 1 {
-			replicas = candidates[shard]
-		}
-		if len(replicas) > 1 {
-			followersByLeader[replicas[0]] = append(followersByLeader[replicas[0]], replicas[1:])
-		}
-	}
-	for _, followers := range followersByLeader {
-		for p.moveOneFront(followers) {
-		}
-	}
 }
 
 // swapToFront exchanges node with the first element of nodes, which it returns.

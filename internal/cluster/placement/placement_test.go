@@ -139,3 +139,31 @@ func TestUnsafeLayoutIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSurvivingZonesLeadEquallyManyShards(t *testing.T) {
+	for _, layout := range [][3]int{{9, 3, 3}, {12, 3, 3}, {24, 3, 3}, {48, 3, 3}} {
+		for _, isSortedByZone := range []bool{true, false} {
+			nodes := createNodes(layout[0], layout[1])
+			if isSortedByZone {
+				slices.SortStableFunc(nodes, func(a, b *wire.NodeConfig) int { return strings.Compare(a.Zone, b.Zone) })
+			}
+			config := &wire.Config{Nodes: nodes, Placements: rebalanceAndCheck(t, nodes, make([]*wire.Placement, shardCount), layout[2])}
+			for index := range layout[1] {
+				lostZone := fmt.Sprint("zone-", index)
+				counts := countLeadersWithoutZone(config, lostZone)
+				if values := slices.Collect(maps.Values(counts)); slices.Max(values)-slices.Min(values) > 2 {
+					t.Errorf("layout %v, sorted %t: without %s, the zones lead %v shards, expected equal counts", layout, isSortedByZone, lostZone, counts)
+				}
+			}
+		}
+	}
+}
+
+func countLeadersWithoutZone(config *wire.Config, lostZone string) map[string]int {
+	counts := map[string]int{}
+	for _, placement := range config.Placements {
+		index := slices.IndexFunc(placement.Replicas, func(name string) bool { return chain.FindNode(config, name).Zone != lostZone })
+		counts[chain.FindNode(config, placement.Replicas[index]).Zone]++
+	}
+	return counts
+}
