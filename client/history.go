@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -125,15 +126,20 @@ func (c *Client) ExportAccounts(ctx context.Context, height *uint64, handle func
 			return err
 		}
 		detailed := response.GetAccounts()
+		// Each account is filled in place, since a copy of one costs as much as all the rest.
+		accounts = slices.Grow(accounts, len(response.GetIds()))[:len(response.GetIds())]
+		clear(accounts)
 		for index, id := range response.GetIds() {
-			account := Account{ID: id, Asset: response.Asset, Height: response.Height, Generation: response.Generation, Balance: response.Balances[index], Available: response.Balances[index]}
+			account := &accounts[index]
+			account.ID, account.Asset, account.Height, account.Generation = id, response.Asset, response.Height, response.Generation
+			account.Balance, account.Available = response.Balances[index], response.Balances[index]
 			if index < len(response.Codes) {
 				account.Code = uint16(response.Codes[index])
 			}
 			if len(detailed) > 0 && detailed[0].GetId() == id {
-				account, detailed = newAccount(detailed[0], response.Height, response.Generation), detailed[1:]
+				*account, detailed = newAccount(detailed[0], response.Height, response.Generation), detailed[1:]
 			}
-			accounts, request.FromId = append(accounts, account), id+1
+			request.FromId = id + 1
 		}
 		return handle(accounts)
 	})

@@ -61,6 +61,16 @@ func (s *State) GetAccount(index uint64) Account {
 	return Account{}
 }
 
+// GetShortWords returns the record of an account of the genesis asset. It returns false for any other index, and for an
+// account that is not short.
+func (s *State) GetShortWords(index uint64) (ShortWords, bool) {
+	if index >= s.accountCount {
+		return ShortWords{}, false
+	}
+	words := readShortWords(s.accounts.getRecordAt(int(index)))
+	return words, !words.IsMarker()
+}
+
 func (s *State) readAccount(array *recordArray, position uint64) (account Account) {
 	switch words := readShortWords(array.getRecordAt(int(position))); {
 	case !words.IsMarker():

@@ -17,13 +17,13 @@ type exportChecker struct {
 	// sums has no account counts.
 	sums [block.MaxAssetCount]block.AssetTotals
 	// codes has the code of each asset so far. No block has the codes, so the audit only requires one for each asset.
-	codes                    map[block.AssetID]string
-	lastSystemAccount        block.AccountID
-	visitedCount, totalCount uint64
+	codes                                        [block.MaxAssetCount]*string
+	lastSystemAccount                            block.AccountID
+	visitedCount, totalCount, systemAccountCount uint64
 }
 
 func newExportChecker(expected *deliveryChecker, height uint64) *exportChecker {
-	c := &exportChecker{expected: expected, height: height, codes: map[block.AssetID]string{}, counts: make([][block.MaxAssetCount]uint64, len(expected.shards))}
+	c := &exportChecker{expected: expected, height: height, counts: make([][block.MaxAssetCount]uint64, len(expected.shards))}
 	for _, assets := range expected.shards {
 		c.totalCount += assets.CountAccounts()
 	}
@@ -36,6 +36,7 @@ func (c *exportChecker) addAccount(account *client.Account) error {
 	switch {
 	case id.IsSystem(shardCount) && id > c.lastSystemAccount && c.height > 0:
 		c.lastSystemAccount = id
+		c.systemAccountCount++
 	case index == asset.GetFirstIndex()+c.counts[shard][asset] && c.expected.shards[shard].HasIndex(index):
 		c.counts[shard][asset]++
 		c.visitedCount++
@@ -54,15 +55,15 @@ func (c *exportChecker) addAccount(account *client.Account) error {
 }
 
 func (c *exportChecker) checkCode(asset block.AssetID, account *client.Account) error {
-	if code, isKnown := c.codes[asset]; isKnown && code == account.Asset {
+	if code := c.codes[asset]; code != nil && *code == account.Asset {
 		return nil
 	}
 	for other, code := range c.codes {
-		if other == asset || code == account.Asset {
-			return fmt.Errorf("account %d of asset %d is served with the code %q, but asset %d has the code %q", account.ID, asset, account.Asset, other, code)
+		if code != nil && (block.AssetID(other) == asset || *code == account.Asset) {
+			return fmt.Errorf("account %d of asset %d is served with the code %q, but asset %d has the code %q", account.ID, asset, account.Asset, other, *code)
 		}
 	}
-	c.codes[asset] = account.Asset
+	c.codes[asset] = new(account.Asset)
 	return nil
 }
 
