@@ -1,9 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -12,64 +12,105 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
+// queuedBatchCount batches of served accounts may wait for their comparison.
+const queuedBatchCount = 16
+
+// servedBatch is a compact copy of consecutive accounts of an export. A client.Account has hundreds of bytes, and most are
+// plain: they have only a balance and a code.
+type servedBatch struct {
+	accounts []servedAccount
+	// detailed has those that are not plain, in order.
+	detailed []client.Account
+}
+
+type servedAccount struct {
+	id      block.AccountID
+	balance uint64
+	code    uint16
+	isPlain bool
+}
+
+// setPlainFields sets the fields in which plain accounts of one height and asset differ.
+func (s *servedAccount) setPlainFields(account *client.Account) {
+	account.ID, account.Balance, account.Available, account.Code = uint64(s.id), s.balance, s.balance, s.code
+}
+
+func newServedBatch(accounts []client.Account, height uint64) servedBatch {
+	batch, plain := servedBatch{accounts: make([]servedAccount, len(accounts))}, client.Account{Height: height}
+	for position := range accounts {
+		account, served := &accounts[position], &batch.accounts[position]
+		served.id, served.balance, served.code = block.AccountID(account.ID), account.Balance, account.Code
+		served.setPlainFields(&plain)
+		plain.Generation, plain.Asset = account.Generation, account.Asset
+		served.isPlain = *account == plain
+		if !served.isPlain {
+			batch.detailed = append(batch.detailed, *account)
+		}
+	}
+	return batch
+}
+
 // balanceComparer compares served accounts with the replayed ones.
 type balanceComparer struct {
 	*auditor
 	incoming    map[block.AccountID]uint64
 	projections []*state.Projection
-	// records has an element for each account of a batch.
-	records []replayedRecord
-	// plain and plainServed have only the fields that isPlainMatch sets.
-	plain       state.Account
-	plainServed client.Account
 }
 
-type replayedRecord struct {
-	id      block.AccountID
-	words   state.ShortWords
-	isShort bool
-}
-
-// compareBalances checks that the cluster serves, at the audited height, the accounts that the replay gives.
-func (a *auditor) compareBalances(ctx context.Context) (err error) {
+// compareBalances checks that the cluster serves, at the audited height, the accounts that the replay gives. It compares
+// one batch while it receives the next.
+func (a *auditor) compareBalances(ctx context.Context) error {
 	c := &balanceComparer{auditor: a, incoming: a.delivery.sumIncoming()}
 	c.projections = a.projectInboxes(c.incoming)
-	a.systemAccountCount, err = a.visitAccounts(ctx, "Comparing balances", a.height, c.compareBatch)
-	return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	batches := make(chan servedBatch, queuedBatchCount)
+	var exportErr, mismatch error
+	go func() {
+		defer close(batches)
+		a.systemAccountCount, exportErr = a.visitAccounts(ctx, "Comparing balances", a.height, func(accounts []client.Account) error {
+			batches <- newServedBatch(accounts, a.height)
+			return nil
+		})
+	}()
+	for batch := range batches {
+		if mismatch == nil {
+			mismatch = c.compareBatch(batch)
+		}
+		if mismatch != nil {
+			cancel()
+		}
+	}
+	return cmp.Or(mismatch, exportErr)
 }
 
-func (c *balanceComparer) compareBatch(accounts []client.Account) error {
-	// In a loop of their own, the cache misses of the records overlap.
-	c.records = slices.Grow(c.records[:0], len(accounts))[:len(accounts)]
-	for position := range accounts {
-		id, record := block.AccountID(accounts[position].ID), &c.records[position]
-		shardState, index := c.shards[id.Shard(len(c.shards))].builder.State(), id.Index(len(c.shards))
-		record.id = shardState.GetAccountID(index)
-		record.words, record.isShort = shardState.GetShortWords(index)
-	}
-	for position := range accounts {
-		if c.isPlainMatch(&accounts[position], &c.records[position]) {
-			continue
+func (c *balanceComparer) compareBatch(batch servedBatch) error {
+	var scratch state.Account
+	for position := range batch.accounts {
+		var err error
+		switch served := &batch.accounts[position]; {
+		case served.isPlain && c.matchesRecord(served, &scratch):
+		case served.isPlain:
+			plain := client.Account{Height: c.height}
+			served.setPlainFields(&plain)
+			err = c.compareAccount(&plain)
+		default:
+			err, batch.detailed = c.compareAccount(&batch.detailed[0]), batch.detailed[1:]
 		}
-		if err := c.compareAccount(&accounts[position]); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// isPlainMatch reports whether both sides have the same balance and code, and nothing else. That holds for most accounts, and
-// takes a third of the time of compareAccount, which copies structs of hundreds of bytes.
-func (c *balanceComparer) isPlainMatch(served *client.Account, replayed *replayedRecord) bool {
-	c.plain.Balance, c.plain.Code = served.Balance, served.Code
-	hasRecord := served.Balance <= block.MaxAmount && c.plain.IsShort()
-	if !hasRecord || !replayed.isShort || c.plain.EncodeShort() != replayed.words || c.incoming[replayed.id] != 0 {
-		return false
-	}
-	expected := &c.plainServed
-	expected.ID, expected.Height, expected.Generation, expected.Asset = uint64(replayed.id), c.height, served.Generation, served.Asset
-	expected.Balance, expected.Available, expected.Code = served.Balance, served.Balance, served.Code
-	return *served == *expected
+// matchesRecord is a quick test of a plain account. If it is true, compareAccount would pass. scratch has only a balance and a code.
+func (c *balanceComparer) matchesRecord(served *servedAccount, scratch *state.Account) bool {
+	shardState, index := c.shards[served.id.Shard(len(c.shards))].builder.State(), served.id.Index(len(c.shards))
+	words, isShort := shardState.GetShortWords(index)
+	scratch.Balance, scratch.Code = served.balance, served.code
+	isEncodable := served.balance <= block.MaxAmount && scratch.IsShort()
+	return isShort && isEncodable && scratch.EncodeShort() == words && shardState.GetAccountID(index) == served.id && c.incoming[served.id] == 0
 }
 
 func (c *balanceComparer) compareAccount(served *client.Account) error {
