@@ -192,35 +192,51 @@ func (e *exporter) fillResponse(ctx context.Context, ranges []*shardRange) ([]*s
 			break
 		}
 		for _, r := range ranges {
-			account := r.decoder.DecodeAccount(e.accounts.Generation.NewAccountID(r.shard, e.index, e.service.ledger.ShardCount))
+			e.addNextAccount(r)
 			if !r.decoder.HasNext() {
 				if err := r.decoder.Finish(); err != nil {
 					return nil, err
 				}
-			}
-			if account.ID >= e.firstID && e.index >= e.accounts.FirstIndexes[r.shard] {
-				e.addAccount(&account)
 			}
 		}
 	}
 	return ranges, nil
 }
 
-func (e *exporter) addAccount(account *query.AccountResult) {
+// addNextAccount consumes the account of r at e.index, and adds it to the response if it belongs to the export.
+func (e *exporter) addNextAccount(r *shardRange) {
+	shardCount := e.service.ledger.ShardCount
+	id := e.accounts.Generation.NewAccountID(r.shard, e.index, shardCount)
 	// An empty system account is left out, so a ledger that has diverted nothing exports only the accounts that it created.
-	if account.Balance == 0 && account.ID.IsSystem(e.service.ledger.ShardCount) {
-		return
+	isListed := func(balance uint64) bool {
+		return id >= e.firstID && e.index >= e.accounts.FirstIndexes[r.shard] && (balance != 0 || !id.IsSystem(shardCount))
 	}
-	response := e.response
 	if e.isCompact {
-		response.Ids, response.Balances = append(response.Ids, uint64(account.ID)), append(response.Balances, account.Balance)
-		if account.Code != 0 {
-			response.Codes = append(response.Codes, make([]uint32, len(response.Ids)-len(response.Codes))...)
-			response.Codes[len(response.Codes)-1] = uint32(account.Code)
+		if balance, code, isPlain := r.decoder.DecodePlainAccount(); isPlain {
+			if isListed(balance) {
+				e.addColumns(id, balance, code)
+			}
+			return
 		}
 	}
-	if !e.isCompact || *account != (query.AccountResult{ID: account.ID, Exists: true, Account: state.Account{Balance: account.Balance, Code: account.Code}}) {
-		response.Accounts = append(response.Accounts, convert.BuildAccount(*account, e.assets, e.service.ledger.ShardCount))
+	account := r.decoder.DecodeAccount(id)
+	if !isListed(account.Balance) {
+		return
+	}
+	if e.isCompact {
+		e.addColumns(id, account.Balance, account.Code)
+	}
+	if !e.isCompact || account != (query.AccountResult{ID: id, Exists: true, Account: state.Account{Balance: account.Balance, Code: account.Code}}) {
+		e.response.Accounts = append(e.response.Accounts, convert.BuildAccount(account, e.assets, shardCount))
+	}
+}
+
+func (e *exporter) addColumns(id block.AccountID, balance uint64, code uint16) {
+	response := e.response
+	response.Ids, response.Balances = append(response.Ids, uint64(id)), append(response.Balances, balance)
+	if code != 0 {
+		response.Codes = append(response.Codes, make([]uint32, len(response.Ids)-len(response.Codes))...)
+		response.Codes[len(response.Codes)-1] = uint32(code)
 	}
 }
 

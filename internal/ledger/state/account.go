@@ -71,6 +71,19 @@ func (s *State) GetShortWords(index uint64) (ShortWords, bool) {
 	return words, !words.IsMarker()
 }
 
+// ReadAccountRange sets accounts to those from firstIndex. It decodes short ones in place, which spares the copies of GetAccount.
+func (s *State) ReadAccountRange(firstIndex uint64, accounts []Account) {
+	for position := range accounts {
+		index := firstIndex + uint64(position)
+		if words, isShort := s.GetShortWords(index); isShort {
+			accounts[position] = Account{}
+			accounts[position].setShort(words[0], words[1])
+		} else {
+			accounts[position] = s.GetAccount(index)
+		}
+	}
+}
+
 func (s *State) readAccount(array *recordArray, position uint64) (account Account) {
 	switch words := readShortWords(array.getRecordAt(int(position))); {
 	case !words.IsMarker():

@@ -79,17 +79,30 @@ func appendAccount(buffer []byte, account *state.Account, incoming, excess uint6
 
 // AccountDecoder reads the accounts of an answer, in the order of the query.
 type AccountDecoder struct {
-	reader codec.Reader
-	size   int
+	reader  codec.Reader
+	encoded []byte
 }
 
 // NewAccountDecoder returns a decoder at the answer's first account.
 func NewAccountDecoder(answer *wire.ShardAnswer) AccountDecoder {
-	return AccountDecoder{reader: *codec.NewReader(answer.GetAccounts()), size: len(answer.GetAccounts())}
+	return AccountDecoder{reader: *codec.NewReader(answer.GetAccounts()), encoded: answer.GetAccounts()}
 }
 
 // HasNext reports whether an account remains.
-func (d *AccountDecoder) HasNext() bool { return d.reader.Offset() < d.size }
+func (d *AccountDecoder) HasNext() bool { return d.reader.Offset() < len(d.encoded) }
+
+// DecodePlainAccount returns the next account if that exists and has only a balance and a code. Otherwise it consumes nothing.
+func (d *AccountDecoder) DecodePlainAccount() (balance uint64, code uint16, isPlain bool) {
+	if !d.HasNext() || d.encoded[d.reader.Offset()]&^codeFlag != existsFlag {
+		return 0, 0, false
+	}
+	flags := d.reader.ReadUint8()
+	balance = d.reader.ReadUvarint()
+	if flags&codeFlag != 0 {
+		code = uint16(d.reader.ReadUvarint())
+	}
+	return balance, code, true
+}
 
 // DecodeAccount returns the next account, whose ID the caller supplies.
 func (d *AccountDecoder) DecodeAccount(id block.AccountID) AccountResult {

@@ -158,14 +158,8 @@ func (s *Store) GetStateAt(number block.Number, firstIndex, count uint64) ([]sta
 	}
 	accounts := make([]state.Account, min(count, endIndex-firstIndex))
 	return accounts, s.visitLaterState(number, func(later laterState) error {
-		return readAccountRange(later, firstIndex, accounts, readAccounts, func(account *state.Account) state.Account { return *account })
+		return readAccountRange(later, firstIndex, accounts, (*state.State).ReadAccountRange, func(account *state.Account) state.Account { return *account })
 	})
-}
-
-func readAccounts(source *state.State, firstIndex uint64, accounts []state.Account) {
-	for position := range accounts {
-		accounts[position] = source.GetAccount(firstIndex + uint64(position))
-	}
 }
 
 // laterState gives values that accounts had between the blocks number and last.
