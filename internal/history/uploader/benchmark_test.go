@@ -4,6 +4,7 @@ package uploader
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"io"
 	"net/http"
@@ -28,11 +29,11 @@ const (
 	requestDelay, bytesPerMicrosecond = 30 * time.Millisecond, 60
 )
 
-// slowStore delays each request. It sends chunks and chain states through the S3 client to a server that discards them, and
-// keeps the other objects in memory.
+// slowStore delays each request. It keeps the objects in memory, but first sends chunks and chain states through the S3 client
+// to a server that discards them.
 type slowStore struct {
 	objectstore.Store
-	sink                   objectstore.Store
+	sink, undelayed        objectstore.Store
 	chunkBytes, stateBytes atomic.Int64
 }
 
@@ -55,7 +56,7 @@ func newSlowStore(b *testing.B) *slowStore {
 		}
 		return nil
 	}
-	return &slowStore{Store: memory, sink: sink}
+	return &slowStore{Store: memory, sink: sink, undelayed: memory.Connect()}
 }
 
 func (s *slowStore) WriteObject(ctx context.Context, name string, data []byte) error {
@@ -67,7 +68,13 @@ func (s *slowStore) WriteObject(ctx context.Context, name string, data []byte) e
 	default:
 		return s.Store.WriteObject(ctx, name, data)
 	}
-	return s.sink.WriteObject(ctx, name, data)
+	return errors.Join(s.sink.WriteObject(ctx, name, data), s.undelayed.WriteObject(ctx, name, data))
+}
+
+func (s *slowStore) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	data, err := s.Store.ReadObject(ctx, name)
+	time.Sleep(time.Duration(len(data)/bytesPerMicrosecond) * time.Microsecond)
+	return data, err
 }
 
 func readCPUTime(b *testing.B) time.Duration {
@@ -77,26 +84,37 @@ func readCPUTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkNationalPeak uploads 1,000,000 transfers a second of 64 shards, from replicas and orderers that are 70 ms away.
-// "live" makes them final at that rate, and "backlog" all at once. Run it with -benchtime 1x.
+// "live" makes them final at that rate, and "backlog" all at once. "takeover" is "live" with an uploader that stops after a third
+// of the blocks. Run it with -benchtime 1x.
 func BenchmarkNationalPeak(b *testing.B) {
 	roundCount := int(*peakDuration / locationtest.RoundInterval)
 	source := locationtest.NewPeakChain(b, peakShardCount, roundCount, peakBlockTransfers)
-	b.Run("live", func(b *testing.B) { measureUpload(b, source, locationtest.RoundInterval/peakShardCount) })
-	b.Run("backlog", func(b *testing.B) { measureUpload(b, source, time.Nanosecond) })
+	const blockInterval = locationtest.RoundInterval / peakShardCount
+	b.Run("live", func(b *testing.B) { measureUpload(b, source, blockInterval, len(source.Raw)) })
+	b.Run("backlog", func(b *testing.B) { measureUpload(b, source, time.Nanosecond, len(source.Raw)) })
+	b.Run("takeover", func(b *testing.B) { measureUpload(b, source, blockInterval, len(source.Raw)/3) })
 }
 
-// measureUpload makes one block of source final in each blockInterval.
-func measureUpload(b *testing.B, source *locationtest.PeakChain, blockInterval time.Duration) {
+// measureUpload makes one block of source final in each blockInterval. node-2 replaces the uploader once that has stopHeight.
+func measureUpload(b *testing.B, source *locationtest.PeakChain, blockInterval time.Duration, stopHeight int) {
 	objects := newSlowStore(b)
-	cluster := newRemoteCluster(source, eventloop.NewProcess(b.Context()).NewLoop("history"), objects)
-	service := cluster.startService(objects)
+	ctx, stopUploader := context.WithCancel(b.Context())
+	defer stopUploader()
+	cluster := newRemoteCluster(source, eventloop.NewProcess(ctx).NewLoop("history"), objects)
+	service := cluster.startService("node-1", objects)
 	for service.GetStatus().Uploader == "" {
 		time.Sleep(tickInterval)
 	}
 	time.Sleep(uploadInterval)
 	var maxLag time.Duration
 	start, startCPUTime := time.Now(), readCPUTime(b)
-	for height := 0; height < len(source.Raw); height = int(service.GetStatus().UploadedHeight) {
+	for height := 0; height < len(source.Raw); height = max(height, int(service.GetStatus().UploadedHeight)) {
+		if height >= stopHeight && ctx.Err() == nil {
+			stopUploader()
+			cluster = newRemoteCluster(source, eventloop.NewProcess(b.Context()).NewLoop("history"), objects)
+			cluster.setHeight(height)
+			service = cluster.startService("node-2", objects)
+		}
 		cluster.setHeight(min(int(time.Since(start)/blockInterval), len(source.Raw)))
 		time.Sleep(10 * time.Millisecond)
 		maxLag = max(maxLag, time.Since(start)-time.Duration(height)*blockInterval)

@@ -34,7 +34,7 @@ func newBacklogUpload(source *locationtest.PeakChain, seed uint64) *backlogUploa
 	process.MaxWorkDelay = 500 * time.Millisecond
 	u.cluster = newRemoteCluster(source, process.NewLoop("history"), u.objects)
 	u.cluster.setHeight(len(source.Raw))
-	u.service = u.cluster.startService(u.objects)
+	u.service = u.cluster.startService("node-1", u.objects)
 	return u
 }
 
@@ -119,7 +119,7 @@ func TestFetchLimitsTheRequestedWeight(t *testing.T) {
 	source := locationtest.NewPeakChain(t, 2, maxStepWeight/block.MaxWeight/2, 1)
 	scheduler, objects := simulator.NewScheduler(1), objectstoretest.New("memory")
 	cluster := newRemoteCluster(source, scheduler.NewProcess().NewLoop("history"), objects)
-	service := cluster.startService(objects)
+	service := cluster.startService("node-1", objects)
 	service.startSession(objects.String())
 	var records []client.ChainRecord
 	for _, entry := range source.Entries {

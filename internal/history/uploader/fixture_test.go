@@ -17,7 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// remoteCluster is the Chain and the Shards of node-1, which is the first of two nodes. The second one never reads back.
+// remoteCluster is the Chain and the Shards of node-1 or node-2. Only node-3, which never runs, may read back.
 type remoteCluster struct {
 	Chain
 	Shards
@@ -36,14 +36,14 @@ type remoteCluster struct {
 func newRemoteCluster(source *locationtest.PeakChain, loop eventloop.Loop, objects objectstore.Store) *remoteCluster {
 	c := &remoteCluster{source: source, loop: loop, config: proto.CloneOf(source.Config), roundTrip: 70 * time.Millisecond, bytesPerSecond: 500e6}
 	c.config.History = &wire.HistoryConfig{Location: objects.String()}
-	c.config.Nodes = []*wire.NodeConfig{{Name: "node-1", Address: "host-1:1"}, {Name: "node-2", Address: "host-2:1"}}
+	c.config.Nodes = []*wire.NodeConfig{{Name: "node-1", Address: "host-1:1"}, {Name: "node-2", Address: "host-1:2"}, {Name: "node-3", Address: "host-2:1"}}
 	c.setHeight(0)
 	return c
 }
 
-func (c *remoteCluster) startService(objects objectstore.Store) *Service {
+func (c *remoteCluster) startService(name string, objects objectstore.Store) *Service {
 	service := New(Options{
-		Name: "node-1", Loop: c.loop, Chain: c, Shards: c, Metrics: prometheus.NewRegistry(), Origin: location.OriginSource{Genesis: c.source.Genesis},
+		Name: name, Loop: c.loop, Chain: c, Shards: c, Metrics: prometheus.NewRegistry(), Origin: location.OriginSource{Genesis: c.source.Genesis},
 		Reader: location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes),
 	})
 	service.SetConfig(c.config)
