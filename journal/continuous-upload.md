@@ -36,7 +36,7 @@ and each step wrote one object. With that limit, three alternating runs on 8 bus
 | One chunk of up to 12 MB per step | 577,000, 560,000, 556,000 | 430,000 |
 | Steps 2.5 times as large, in concurrent chunks of 4 MiB | 979,000, 1,054,000, 1,135,000 | 750,000 to 870,000 |
 
-The two changes were not measured apart. A step still fetches, replays and writes in sequence. Overlapping those is next, and after that one stream per group of shards.
+The two changes were not measured apart. A step still fetches, replays and writes in sequence. [Overlapping those](upload-at-the-national-peak.md) came later.
 
 ## Detecting a live cluster
 
