@@ -30,4 +30,7 @@ extend the timeout while keys are answered, and so hold a call's memory for long
 A replica has since sent the answers of each slice of 256 keys at once, so a lookup that times out keeps those. With that, the failed run passed once: `InterruptLocation` with `-race` on 2 cores of a
 machine with a load of about 40, in 194 s and with 10 epoch changes.
 
-**Tests.** `TestSlowLookupRepeatsNoWork`, `TestCallsThatDoNotBlockStartFewGoroutines`, and the expected failure `TestKnownBugSlowLookupThatProgressesSettlesEveryKey`.
+**The extension was built later.** Each answer of further keys leaves a lookup half of its timeout, up to the caller's deadline and the 16 s that a call may already take to confirm a closure. So memory is held no longer than before in the worst case.
+A lookup whose first keys are answered at once, and whose others need a dead leader, still ends after 5 s. Only a request of one call is extended, since a shared one would have to end with the shortest deadline.
+
+**Tests.** `TestSlowLookupRepeatsNoWork`, `TestCallsThatDoNotBlockStartFewGoroutines`, `TestSlowLookupThatProgressesSettlesEveryKey` and `TestSlowLookupEndsWithItsExtension`.

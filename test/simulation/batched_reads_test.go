@@ -213,3 +213,32 @@ func TestClosureIsHiddenWhileALeaderMayMissIt(t *testing.T) {
 	isSilent = false
 	requireAnswers(nil, receipt.StatusFinal)
 }
+
+// Above 12 nodes, a node monitors only those with which it shares a shard. It learns of another's silence from the timeouts of reads.
+func TestReadsKeepAvoidingASilentNodeThatSharesNoShard(t *testing.T) {
+	t.Parallel()
+	const readCount, slowReadTime = 60, 200 * time.Millisecond
+	s := startScenario(t, func(p *parameters) { p.nodeCount = 13 })
+	s.observeNodes()
+	reader := s.nodes[len(s.nodes)-1]
+	countSlowReads := func(count int) (slowCount int) {
+		for range count {
+			isAnswered := false
+			reader.reader.ReadAccounts([]block.AccountID{2}, reads.Height{IsCurrent: true}, query.Options{Timeout: time.Second},
+				func(_ []query.AccountResult, _ block.Height, err error) { isAnswered = err == nil })
+			s.runFor(slowReadTime)
+			if !isAnswered {
+				slowCount++
+			}
+		}
+		return slowCount
+	}
+	if count := countSlowReads(2); count > 0 {
+		t.Fatalf("%d reads are slow without a fault, expected 0", count)
+	}
+	s.crash(s.listReplicas(0)[0])
+	countSlowReads(10) // These reads find the silence.
+	if count := countSlowReads(readCount); count > 0 {
+		t.Errorf("%d of %d later reads have waited %v for the silent node, expected 0", count, readCount, slowReadTime)
+	}
+}

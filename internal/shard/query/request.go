@@ -12,6 +12,8 @@ import (
 // Options control one read of a shard.
 type Options struct {
 	Timeout time.Duration
+	// Extension is how much longer than Timeout a lookup may take, while replicas keep answering further keys.
+	Extension time.Duration
 	// WorkTime is how long a healthy replica may take for a large answer. No other one is asked during that time.
 	WorkTime time.Duration
 	// Caller is the name of the reading token. Replicas share their disks between callers.

@@ -122,8 +122,10 @@ func (r *Reader) fetchReceipts(request *shardRequest[receipt.Lookup, receipt.Rec
 	for position := range lookups {
 		lookups[position] = *request.getInput(position)
 	}
-	// One call's key may need the leader or the history location, for which the other calls must not wait.
-	if request.isShared() {
+	if !request.isShared() {
+		options.Extension = max(request.slots[0].call.options.Timeout-MaxTimeout, 0)
+	} else {
+		// One call's key may need the leader or the history location, for which the other calls must not wait.
 		options.OnProgress = func(updates []receipt.Update) {
 			r.loop.Post(func() {
 				for index := range updates {

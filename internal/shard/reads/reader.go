@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// MaxTimeout limits a read, apart from its wait for the confirmation of a closure. It covers a failover of either kind.
+	// MaxTimeout limits a read, apart from its wait for the confirmation of a closure and from a lookup that progresses. It covers a failover of either kind.
 	MaxTimeout = 5 * time.Second
 	// targetCallTime bounds the latency of a call on a saturated cluster. It covers a confirmation and the slowest of many shards,
 	// in the most distant region.

@@ -253,3 +253,16 @@ func TestBatchesGrowOnlyWithManyRequestsAndDistantOrderers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnUnsharedLookupMayUseTheRestOfItsTimeout(t *testing.T) {
+	for callCount, expected := range map[int]time.Duration{1: time.Second, 2: 0} {
+		f := newFixture()
+		for range callCount {
+			f.reader.LookUpReceipts(make([]receipt.Lookup, 1), query.Options{Timeout: MaxTimeout + time.Second}, func([]receipt.Receipt) {})
+		}
+		f.RunFor(time.Second)
+		if len(f.requests) != 1 || f.requests[0].Timeout > MaxTimeout || f.requests[0].Extension != expected {
+			t.Errorf("%d calls made the requests %+v, expected one with the extension %v", callCount, f.requests, expected)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const (
@@ -51,7 +49,7 @@ func (n *slowReplicas) Send(to string, message proto.Message) {
 func (n *slowReplicas) SendBulk(string, proto.Message) {}
 
 // runSlowLookup returns one receipt for each of keyCount keys, and fails the test if one is neither right nor unknown.
-func runSlowLookup(t *testing.T, keyCount int) (answers []receipt.Receipt, requestCount int) {
+func runSlowLookup(t *testing.T, keyCount int, extension time.Duration) (answers []receipt.Receipt, requestCount int) {
 	scheduler, network := simulator.NewScheduler(1), new(slowReplicas)
 	r := New(Options{
 		Name: "own", Loop: scheduler.NewProcess().NewLoop("router"), Network: network,
@@ -67,8 +65,8 @@ func runSlowLookup(t *testing.T, keyCount int) (answers []receipt.Receipt, reque
 	for index := range lookups {
 		lookups[index].Key.From = block.AccountID(index + 1)
 	}
-	r.Lookup(lookups, query.Options{Timeout: 5 * time.Second}, func(receipts []receipt.Receipt) { answers = receipts })
-	scheduler.RunFor(time.Minute)
+	r.Lookup(lookups, query.Options{Timeout: 5 * time.Second, Extension: extension}, func(receipts []receipt.Receipt) { answers = receipts })
+	scheduler.RunFor(5*time.Second + extension)
 	if len(answers) != keyCount {
 		t.Fatalf("the lookup gave %d receipts, expected %d", len(answers), keyCount)
 	}
@@ -84,18 +82,22 @@ func isUnknown(answer receipt.Receipt) bool { return answer.Status == receipt.St
 
 func TestSlowLookupRepeatsNoWork(t *testing.T) {
 	const expectedRequestCount = 5
-	answers, requestCount := runSlowLookup(t, expectedRequestCount*slowReplicaKeys)
+	answers, requestCount := runSlowLookup(t, expectedRequestCount*slowReplicaKeys, 0)
 	if index := slices.IndexFunc(answers, isUnknown); index >= 0 || requestCount != expectedRequestCount {
 		t.Errorf("after %d requests, the first unknown receipt has index %d, expected %d requests and none", requestCount, index, expectedRequestCount)
 	}
 }
 
-// The timeout ends a lookup although each attempt answers further keys. It keeps those that were answered.
-func TestKnownBugSlowLookupThatProgressesSettlesEveryKey(t *testing.T) {
-	answers, _ := runSlowLookup(t, 20*slowReplicaKeys)
-	var err error
+func TestSlowLookupThatProgressesSettlesEveryKey(t *testing.T) {
+	answers, _ := runSlowLookup(t, 20*slowReplicaKeys, 10*time.Second)
 	if index := slices.IndexFunc(answers, isUnknown); index >= 0 {
-		err = fmt.Errorf("receipt %d is the first unknown one, expected none", index)
+		t.Errorf("receipt %d is the first unknown one, expected none", index)
 	}
-	knownbug.ExpectFailure(t, `^receipt 1\d00 is the first unknown one`, err)
+}
+
+func TestSlowLookupEndsWithItsExtension(t *testing.T) {
+	answers, _ := runSlowLookup(t, 20*slowReplicaKeys, time.Second)
+	if index := slices.IndexFunc(answers, isUnknown); index < 15*slowReplicaKeys {
+		t.Errorf("the first unknown receipt has index %d, expected one after the answers of about 6 s", index)
+	}
 }

@@ -43,7 +43,9 @@ type read struct {
 
 	options             query.Options
 	deadline, retryTime time.Time
-	isLookup            bool
+	// maxDeadline includes options.Extension.
+	maxDeadline time.Time
+	isLookup    bool
 	// workTime is how long a replica may take for the newest message, or 0.
 	workTime time.Duration
 	// targets are the replicas that the current round has yet to try.
@@ -53,6 +55,13 @@ type read struct {
 }
 
 func (r *read) isFinished() bool { return r.finish == nil }
+
+// extendDeadline follows progress, and leaves half of the timeout for more. So progress at the start extends nothing.
+func (r *read) extendDeadline(now time.Time) {
+	if extended := now.Add(r.options.Timeout / 2); extended.After(r.deadline) {
+		r.deadline = getEarlier(extended, r.maxDeadline)
+	}
+}
 
 type attempt struct {
 	id     uint64
@@ -151,6 +160,9 @@ func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done fu
 		if !isComplete && len(known) > 0 && options.OnProgress != nil {
 			options.OnProgress(known)
 		}
+		if len(known) > 0 {
+			current.extendDeadline(r.Loop.Now())
+		}
 		return isComplete
 	}
 	r.startRead(options, current)
@@ -171,6 +183,7 @@ func (r *Router) applySeal(lookup receipt.Lookup, answer receipt.Receipt) receip
 func (r *Router) startRead(options query.Options, current *read) {
 	now := r.Loop.Now()
 	current.options, current.deadline = options, computeDeadline(now, options.Timeout)
+	current.maxDeadline = current.deadline.Add(options.Extension)
 	r.tryNextReplica(current, now)
 	r.reads.addRequest(current)
 	r.scheduleRead(current, now)
@@ -202,6 +215,7 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 func (r *Router) handleReadReply(from string, id uint64, next reply) {
 	current := r.attempts[id]
 	if current == nil {
+		r.handleReadProbeReply(from, id, next)
 		return
 	}
 	if !next.isPartial {

@@ -125,6 +125,8 @@ type Router struct {
 	// The newest avoidance of a replica began when lastID was avoidanceID, and lasts until avoidanceEnd.
 	avoidanceID  uint64
 	avoidanceEnd time.Time
+	// readProbeIDs has the replicas that stay last until they answer a probe, each with the ID of its newest one, or 0.
+	readProbeIDs map[string]uint64
 }
 
 // New returns a router. It holds requests until the first update of the chain.
@@ -134,7 +136,8 @@ func New(options Options) *Router {
 	}
 	return &Router{
 		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1, completedIDs: make(map[readSource]uint64),
-		forwards: make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
+		readProbeIDs: make(map[string]uint64),
+		forwards:     make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
 		earlierForwards: make(map[uint64]earlierForward), confirmer: confirmer{answeredSequences: make(map[string]uint64)},
 	}
 }

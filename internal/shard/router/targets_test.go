@@ -80,7 +80,10 @@ func TestReadsPreferTheirZoneAndAvoidASilentReplica(t *testing.T) {
 		scheduler.RunFor(expected - time.Second)
 		requireRecipients("leader")
 	}
+	// From then on it gets only probes, until it answers one.
+	requireRecipients("neighbor", "leader")
 	network.silent = ""
+	requireRecipients("neighbor", "leader")
 	requireRecipients("neighbor")
 
 	// A slow read beside quick ones says nothing about the replica.
@@ -92,4 +95,11 @@ func TestReadsPreferTheirZoneAndAvoidASilentReplica(t *testing.T) {
 
 	impaired = []string{"neighbor", "leader"}
 	requireRecipients("third")
+
+	// Without zones, the leader follows the node's own replica.
+	r.ApplyUpdate(&client.Update{View: &chain.View{Shards: []chain.ShardStatus{{Leader: "leader"}}, Config: &wire.Config{
+		ActiveVersion: version.Max, Placements: []*wire.Placement{{Replicas: []string{"third", "leader", "own"}}},
+	}}})
+	impaired, network.silent = nil, "own"
+	requireRecipients("own", "leader")
 }
