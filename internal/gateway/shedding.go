@@ -40,7 +40,9 @@ func (p *pipeline) shedCall(call serverCall, caller *auth.Caller, methodPolicy *
 		if key.mayBeReplay {
 			err = methodPolicy.hideRefusalError(err)
 		}
-		p.refusals[key] = &callserver.Refusal{Response: p.errors.BuildResponse(request.Protocol, err), KeyHeaders: refusalHeaders}
+		p.refusals[key] = &callserver.Refusal{
+			Response: p.errors.BuildResponse(request.Protocol, err), KeyHeaders: refusalHeaders, IsUrgent: !methodPolicy.class.IsRead(),
+		}
 	}
 	p.hasShed = true
 	call.Shed(p.refusals[key])

@@ -16,7 +16,8 @@
 // The load shedder bounds standing queues by their delay (load_shedder.go). A queue that empties by itself, as after a stall,
 // refuses nothing (saturation.go). Once one has stayed long for a second, the shedder refuses the new calls of the heaviest tokens, which are
 // those that get at least half as much as any other. Reads go first, at a wait of 8 ms in the socket or 3 ms for a core.
-// Operations follow at 25 ms or 6 ms. A minimum rate of each is
+// Operations follow at 250 ms or 6 ms, and then keep the socket's wait at 25 ms.
+// A minimum rate of each is
 // still admitted. That can exceed what the cluster serves, so a busy node also times the calls that it has admitted, and
 // keeps only as many open as finish in time: see package congestion. The minimum rate of operations also falls while the
 // sockets hold a backlog of calls that their callers cancel.

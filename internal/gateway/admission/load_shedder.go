@@ -36,6 +36,8 @@ type delays struct {
 // shedLimits say when a loadShedder refuses. The rates are for each core, and are admitted at any delay.
 type shedLimits struct {
 	targets delays
+	// firstQueueTarget is a wait in the socket that starts no overload, although it is above targets.queue.
+	firstQueueTarget time.Duration
 	// minRate replaces guaranteedRate once the wait for a core has been above severeCoreWait for graceTime.
 	guaranteedRate, minRate float64
 	// probeRate replaces both for recoveryTime after a full window or a backlog, which prove that the cluster cannot serve them.
@@ -49,8 +51,15 @@ type shedLimits struct {
 // Reads have the lower targets, so they are shed first, and operations only if that is not enough. If even the refusals saturate a
 // node, flow control holds back calls while payments continue.
 var (
-	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 3000, 3000, 25, true, 256}
-	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, guaranteedOperationRate, 2000, 500, false, 8192}
+	readLimits = shedLimits{
+		targets:        delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond},
+		guaranteedRate: 3000, minRate: 3000, probeRate: 25, yieldsToAnyBacklog: true, burst: 256,
+	}
+	// A refused payment returns after 250 ms, so a shorter wait in the socket costs its caller less.
+	operationLimits = shedLimits{
+		targets: delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, firstQueueTarget: retryAfterOverload,
+		guaranteedRate: guaranteedOperationRate, minRate: 2000, probeRate: 500, burst: 8192,
+	}
 )
 
 // loadShedder bounds a node's queues by their delay. During an overload it refuses new work whenever a delay is above its
@@ -113,6 +122,9 @@ func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
 	}
 	if current.isWindowFull {
 		s.startProbing(now)
+	}
+	if current.queue <= s.limits.firstQueueTarget && !now.Before(s.overloadEnd) {
+		current.queue = 0
 	}
 	if s.limits.isExceeded(current) {
 		s.excess.extend(now, max(current.queue, current.core))

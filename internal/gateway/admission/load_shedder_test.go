@@ -130,6 +130,18 @@ func TestStallRefusesNothing(t *testing.T) {
 	}
 }
 
+// Each garbage collection leaves a node less than its payments need.
+func TestShortBacklogsDuringAFloodOfReadsRefuseNoPayment(t *testing.T) {
+	n, loads := newModelNode(false), []modelLoad{{"a", ClassLookup, 300}, {"a", ClassPayment, 85}}
+	n.offerLoads(8*time.Second, loads...)
+	for range 2 {
+		n.backlog += 100 * modelCapacity
+		if rates, _ := n.offerLoads(4*time.Second, loads...); rates[1] != 85 {
+			t.Fatalf("%.1f of 85 payments in each millisecond are admitted after a pause of 100 ms, expected all", rates[1])
+		}
+	}
+}
+
 // A saturated loop sees the time once in each pass over its sockets.
 func TestPassesLongerThanTheGapAreOneOverload(t *testing.T) {
 	const passDuration = 3 * maxExcessGap

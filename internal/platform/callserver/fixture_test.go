@@ -115,7 +115,7 @@ func (c testClient) post(path string, body io.Reader) (testResponse, error) {
 // testOwner answers by the path, and counts the callbacks of its receivers.
 //
 //	/refuse   answers 429 before the body
-//	/shed     sheds the call, unless its authorization is "light"
+//	/shed     sheds the call, unless its authorization is "light". With "urgent" the refusal is urgent
 //	/handler  passes the call to handler
 //	/handover does so during the body's second part, or after the body
 //	/hold     sends the receiver to held after the body
@@ -155,7 +155,7 @@ func (o *testOwner) StartCall(call *Call) {
 		call.MarkAuthenticated()
 	}
 	if call.Path == "/shed" && call.GetHeader("authorization") != "light" {
-		call.Shed(&Refusal{Response: testRefusal, KeyHeaders: [3]string{"authorization"}})
+		call.Shed(&Refusal{Response: testRefusal, KeyHeaders: [3]string{"authorization"}, IsUrgent: call.GetHeader("authorization") == "urgent"})
 		return
 	}
 	switch call.Path {

@@ -69,7 +69,9 @@ type http2Protocol struct {
 	// in the loop's list shedding.
 	shedStreams   []shedStream
 	openShedCount int
-	isShedding    bool
+	// urgentStreamIDs are those of shedStreams that the next sendRefusals answers out of turn.
+	urgentStreamIDs []uint32
+	isShedding      bool
 
 	sendWindow, initialSendWindow int64
 	// receiveWindow + unreturnedBytes + the bodies that handlers have not read == connectionWindowBytes.

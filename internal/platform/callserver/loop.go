@@ -58,8 +58,9 @@ type Loop struct {
 	// shedding are the connections with a shedStream, and shedStreamCount is the number of those.
 	shedding        []*connection
 	shedStreamCount int
-	refusalSchedule refusalSchedule
-	shedCache       shedCache
+	// refusalSchedule spaces all refusals, and urgentSchedule those that overtake others.
+	refusalSchedule, urgentSchedule refusalSchedule
+	shedCache                       shedCache
 	// hasUnreadInput is set if the last poll has left input in the kernel.
 	hasUnreadInput bool
 	date           cachedDate

@@ -33,6 +33,8 @@ type Refusal struct {
 	Response Response
 	// KeyHeaders are those on which the decision to shed a call depends, apart from its method and path.
 	KeyHeaders [3]string
+	// IsUrgent lets the refusal overtake the delayed others. Urgent ones have a maxRefusalRate of their own.
+	IsUrgent bool
 	// Count grows with each call that gets the refusal. The handler may reset it.
 	Count int
 
@@ -43,7 +45,7 @@ type Refusal struct {
 
 // shedStream is an open stream without a Call.
 type shedStream struct {
-	// refusal is nil once the stream is reset.
+	// refusal is nil once the stream is reset, or has been answered out of turn.
 	refusal *Refusal
 	// dueTime counts from processStartTime.
 	dueTime         time.Duration
@@ -117,7 +119,11 @@ func (p *http2Protocol) queueRefusal(stream shedStream) {
 		p.isShedding, l.shedding = true, append(l.shedding, p.connection)
 	}
 	p.dropResetStreams()
-	stream.dueTime = l.refusalSchedule.addRefusal(l.now.Sub(processStartTime))
+	now := l.now.Sub(processStartTime)
+	stream.dueTime = l.refusalSchedule.addRefusal(now)
+	if stream.refusal.IsUrgent && stream.dueTime > now && l.urgentSchedule.addRefusal(now) == now {
+		p.urgentStreamIDs = append(p.urgentStreamIDs, stream.id)
+	}
 	p.shedStreams = append(p.shedStreams, stream)
 	p.openShedCount++
 	l.shedStreamCount++
@@ -151,6 +157,7 @@ func (p *http2Protocol) findShedStream(streamID uint32) *shedStream {
 // sendRefusals visits a connection in the loop's list shedding.
 func (c *connection) sendRefusals() {
 	p, l := c.protocol.(*http2Protocol), c.loop
+	p.sendUrgentRefusals()
 	now, sentCount := l.now.Sub(processStartTime), 0
 	for ; sentCount < len(p.shedStreams); sentCount++ {
 		stream := &p.shedStreams[sentCount]
@@ -177,6 +184,17 @@ func (c *connection) sendRefusals() {
 	if now-p.shedStreams[0].dueTime > l.options.SendTimeout {
 		c.closeWithCause(ErrSendTimeout)
 	}
+}
+
+// sendUrgentRefusals makes one attempt for each. A refusal that must wait for its request or for the peer keeps its position in the queue.
+func (p *http2Protocol) sendUrgentRefusals() {
+	for _, streamID := range p.urgentStreamIDs {
+		if stream := p.findShedStream(streamID); stream != nil && stream.hasRequestEnded && p.writeRefusal(stream) {
+			stream.refusal = nil
+			p.openShedCount--
+		}
+	}
+	p.urgentStreamIDs = nil
 }
 
 // writeRefusal returns false if the stream must wait for the peer.

@@ -137,6 +137,25 @@ func TestDelayedRefusalsEndWithTheirStreamsAndBeforeAShutdown(t *testing.T) {
 	c.waitForClose()
 }
 
+func TestUrgentRefusalsOvertakeDelayedOnesAndAreSentOnce(t *testing.T) {
+	server := newTestOwner().start(t, Options{LoopCount: 1})
+	c := server.dialHTTP2(t)
+	server.delayRefusals()
+	c.writeTogether(func() {
+		for index, token := range strings.Fields("heavy urgent heavy urgent urgent heavy") {
+			c.writeCall(uint32(2*index+1), "/shed", token)
+		}
+		_ = c.framer.WriteRSTStream(7, http2.ErrCodeCancel)
+	})
+	var streamIDs []uint32
+	for range 5 {
+		streamIDs = append(streamIDs, readFrame[*http2.DataFrame](c).StreamID)
+	}
+	requireEqual(t, "the order of the refusals", fmt.Sprint(streamIDs), "[3 9 1 5 11]")
+	go func() { _ = server.Shutdown(t.Context()) }()
+	c.waitForClose()
+}
+
 func TestRefusalsRespectTheWindowsAndTheLimitOfStreams(t *testing.T) {
 	const streamCount = 8
 	server := newTestOwner().start(t, Options{LoopCount: 1, MaxStreams: streamCount})
