@@ -10,7 +10,7 @@ import (
 
 // handleOffer gives the reserved worker the oldest run that suits it, or declines.
 func (d *Dispatcher) handleOffer(prover *remoteProver) {
-	runs := d.listWaitingRuns()
+	runs := d.listDueRuns()
 	index := slices.IndexFunc(runs, func(blocks run) bool { return d.shouldUse(prover, blocks) })
 	d.sendDemand(prover, d.computeDemand(prover, runs[index+1:]), index < 0)
 	switch {
@@ -40,7 +40,7 @@ func (d *Dispatcher) waitForOpenBlock(prover *remoteProver, first *queuedBlock) 
 		if index := slices.IndexFunc(runs, func(blocks run) bool { return blocks[0] == first && canProve(prover, blocks) }); index >= 0 {
 			d.assignRun(prover, runs[index])
 		} else {
-			d.sendDemand(prover, d.computeDemand(prover, runs), true)
+			d.sendDemand(prover, d.computeDemand(prover, d.listDueRuns()), true)
 		}
 	})
 	d.options.Loop.AfterFunc(sealTimeout, assign)
@@ -58,7 +58,7 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 	}
 	job := d.addJob(blocks)
 	d.serviceRate.jobCount++
-	d.lastJobTimes[job.getShard()] = d.options.Loop.Now()
+	d.pacer.tokenCount = max(d.pacer.tokenCount-1, 0)
 	d.metrics.queueSeconds.Observe(d.options.Loop.Now().Sub(blocks[0].sealTime).Seconds())
 	d.sendAttempt(job, prover, "first")
 	d.probeIdleProver(job, prover)
@@ -105,7 +105,7 @@ func (d *Dispatcher) updateDemands() {
 	if len(d.provers) == 0 {
 		return
 	}
-	runs := d.listWaitingRuns()
+	runs := d.listDueRuns()
 	provers, newCount := d.provers, 0
 	if len(runs) > 0 {
 		provers = d.rankProvers()
@@ -127,7 +127,7 @@ func (d *Dispatcher) updateDemands() {
 
 // pollProvers renews demands before they expire. An empty one serves as a health check.
 func (d *Dispatcher) pollProvers() {
-	runs := d.listWaitingRuns()
+	runs := d.listDueRuns()
 	for _, prover := range d.provers {
 		if d.ticks >= prover.nextPollTick || d.options.Loop.Now().After(prover.pollDeadline) {
 			d.sendDemand(prover, d.computeDemand(prover, runs), false)

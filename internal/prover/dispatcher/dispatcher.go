@@ -93,9 +93,7 @@ type Dispatcher struct {
 	// shortUntilTick lies ahead while runs have recently waited for workers.
 	shortUntilTick int
 	queueWait      time.Duration
-	// jobInterval separates the jobs of one shard. lastJobTimes has the shards that began one within a proof time.
-	jobInterval  time.Duration
-	lastJobTimes map[block.ShardID]time.Time
+	pacer          pacer
 	// nextProbeTick limits the probes of provers that are only a little slower than others.
 	nextProbeTick int
 	// nextProposalTick lies ahead while a proposal is pending.
@@ -115,7 +113,7 @@ func New(options Options) *Dispatcher {
 		options.Verifier = proof.NewVerifier()
 	}
 	d := &Dispatcher{options: options, metrics: newDispatcherMetrics(options.Metrics), poolSlowdown: 1, readClock: eventloop.NewElapsedClock(options.Loop)}
-	d.jobsByID, d.lastJobTimes = map[uint64]*job{}, map[block.ShardID]time.Time{}
+	d.jobsByID = map[uint64]*job{}
 	d.status.Store(&Status{Slowdown: 1})
 	eventloop.Repeat(options.Loop, tickInterval, func() bool {
 		d.ticks++
@@ -127,7 +125,7 @@ func New(options Options) *Dispatcher {
 		d.nearestDistance = d.findNearestDistance()
 		d.endAdoptions()
 		d.assessJobs()
-		d.updateJobInterval()
+		d.updatePacer()
 		d.updateDemands()
 		d.pollProvers()
 		if d.ticks%copyTicks == 0 {

@@ -9,7 +9,7 @@
 // A node tells the two provers that would answer soonest that a block waits, and two more for each answer that brings no
 // worker. While workers are spare, the slowest machines therefore idle, and each node measures an idle one with a redundant
 // job, at most twice a second. A prover in another region learns of a block only once that has waited for the extra round
-// trip (regions.go). If a shard's share of the workers is too small for a proof of each block, it spreads its jobs evenly
+// trip (regions.go). If proofs are long and workers too few for a proof of each block, a node spreads its jobs evenly
 // over the proof time (pacing.go).
 //
 // # Failures

@@ -40,6 +40,8 @@ const (
 	sampleTicks = 2
 	// shortageTicks is how long workers count as short after a run has waited for shortageWait.
 	shortageTicks = 20
+	// fullTicks is how long a report without a free worker ranks its prover last. A node without jobs there gets few reports.
+	fullTicks = 4
 	// copyTicks separates the copies of intermediate values to the shards' next leaders.
 	copyTicks = 2
 	// maxAdoptionTicks limits a new leader's wait for the provers' answers, unless a round trip takes longer. Once half
@@ -84,11 +86,13 @@ const (
 	maxDeliveryTime = time.Second
 	// baseQueueWait plus one proof time is the expected wait for a worker above which shards are congested.
 	baseQueueWait = 1200 * time.Millisecond
-	// pacingRatio shortens the interval between a shard's jobs, so that pacing leaves no worker idle for long.
-	pacingRatio = 0.9
-	// Jobs are paced from minPacedShare workers for each shard on, and only at more than minJobInterval, at which shards seal blocks.
-	minPacedShare  = 1.5
-	minJobInterval = 250 * time.Millisecond
+	// A node that paces its jobs starts at most 1/burstsPerProof of a proof time's jobs at once.
+	burstsPerProof = 16
+	// Jobs are paced if proofs take minPacedProofTime, counting at most maxPacedSlowdown times the configured time.
+	minPacedProofTime = time.Second
+	maxPacedSlowdown  = 3
+	// blocksPerSecond is the rate of a shard whose blocks are not full.
+	blocksPerSecond = 4
 	// sealTimeout limits a worker's wait for a shard's open block.
 	sealTimeout = 20 * time.Millisecond
 	// MinRunRemainder is the least capacity of a proof that is worth a block of its own.

@@ -1,43 +1,64 @@
 package dispatcher
 
 import (
-	"time"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-// With fewer workers than blocks in flight, greedy shards take all workers at once, and those become free at once a proof
-// time later. A block that just misses such a burst waits for the whole proof time. So each shard spreads its jobs evenly
-// over that time. See journal/uneven-provers.md.
+// With fewer workers than blocks in flight, the shards would take all workers at once, and those would become free at once a
+// proof time later. A block that just misses such a burst waits for the whole proof time, and the nodes commit in bursts. So
+// a node starts jobs at the rate at which its share of the workers completes them. See journal/uneven-provers.md.
 
-// updateJobInterval sets the least time between two jobs of one shard, which is 0 unless workers are short.
-func (d *Dispatcher) updateJobInterval() {
-	proofTime := d.getPoolProofTime()
-	for shard, jobTime := range d.lastJobTimes {
-		if d.options.Loop.Now().Sub(jobTime) > proofTime {
-			delete(d.lastJobTimes, shard)
-		}
+// pacer is a token bucket of first attempts.
+type pacer struct {
+	isActive   bool
+	tokenCount float64
+}
+
+// updatePacer runs on each tick.
+func (d *Dispatcher) updatePacer() {
+	// An idle prover's speed may date from a stall, and only a job renews it.
+	proofTime := min(d.getPoolProofTime(), maxPacedSlowdown*d.getProofTime())
+	shardCount := d.countShardsWithBlocks()
+	workerShare := d.estimateWorkerShare(shardCount)
+	jobsPerSecond := workerShare / proofTime.Seconds()
+	d.pacer.isActive = proofTime >= minPacedProofTime && jobsPerSecond < float64(shardCount)*blocksPerSecond
+	d.pacer.tokenCount = min(d.pacer.tokenCount+jobsPerSecond*tickInterval.Seconds(), 1+workerShare/burstsPerProof)
+}
+
+func (d *Dispatcher) countShardsWithBlocks() int {
+	hasBlocks := map[block.ShardID]bool{}
+	for _, queued := range d.blocks {
+		hasBlocks[queued.header.Shard] = true
 	}
+	return len(hasBlocks)
+}
+
+// estimateWorkerShare returns the workers for shardCount shards of this node: an equal share for each, or more while other shards leave theirs free.
+func (d *Dispatcher) estimateWorkerShare(shardCount int) float64 {
 	var workerCount, freeCount float64
 	for _, prover := range d.provers {
 		if prover.isReachable() && !prover.isStopping {
-			workerCount, freeCount = workerCount+float64(prover.workerCount), freeCount+float64(prover.freeWorkerCount)
+			workerCount += float64(prover.workerCount)
+			freeCount += float64(prover.freeWorkerCount)
 		}
 	}
-	// A shard may use an equal share of all workers, or more while the other nodes' shards leave theirs.
-	nodeShare := float64(len(d.jobs)) + freeCount/float64(max(len(d.config.GetNodes()), 1))
-	shardShare := max(workerCount/float64(max(len(d.config.GetPlacements()), 1)), nodeShare/float64(max(len(d.lastJobTimes), 1)))
-	d.jobInterval = 0
-	if interval := time.Duration(pacingRatio * float64(proofTime) / max(shardShare, 1)); shardShare >= minPacedShare && interval > minJobInterval {
-		d.jobInterval = interval
-	}
+	equalShare := workerCount * float64(shardCount) / float64(max(len(d.config.GetPlacements()), shardCount, 1))
+	return max(equalShare, float64(len(d.jobs))+freeCount/float64(max(len(d.config.GetNodes()), 1)))
 }
 
-// isEarly reports whether blocks should gather more of their shard's blocks before they get a worker.
-func (d *Dispatcher) isEarly(blocks run) bool {
-	if d.jobInterval == 0 || blocks[0].job != nil || blocks.computeWeight() > block.MaxWeight/2 || len(blocks) >= getMaxRunBlocks(d.config) {
-		return false
+// listDueRuns returns the waiting runs that may get a worker now, oldest first. Only a run that can gather further blocks needs a token.
+func (d *Dispatcher) listDueRuns() []run {
+	runs, tokenCount := d.listWaitingRuns(), d.pacer.tokenCount
+	if !d.pacer.isActive || len(d.jobs) == 0 {
+		return runs
 	}
-	jobTime, hasJob := d.lastJobTimes[blocks[0].header.Shard]
-	return hasJob && d.options.Loop.Now().Sub(jobTime) < d.jobInterval
+	return slices.DeleteFunc(runs, func(blocks run) bool {
+		if blocks[0].job != nil || blocks.computeWeight() > block.MaxWeight/2 || len(blocks) >= getMaxRunBlocks(d.config) {
+			return false
+		}
+		tokenCount--
+		return tokenCount < 0
+	})
 }

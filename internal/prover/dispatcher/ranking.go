@@ -9,7 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 )
 
-// rankProvers returns the provers in the order in which they learn of demand: those that answer and had a free worker
+// rankProvers returns the provers in the order in which they learn of demand: those that answer and may have a free worker
 // first, and among them those whose proof would arrive soonest. While workers are spare, the slowest and the farthest
 // machines therefore get no jobs. See journal/choosing-provers-by-speed.md.
 func (d *Dispatcher) rankProvers() []*remoteProver {
@@ -22,7 +22,7 @@ func (d *Dispatcher) rankProvers() []*remoteProver {
 		unknownSpeed = max(unknownSpeed, prover.meanSpeed+1)
 	}
 	estimateSeconds := func(prover *remoteProver) float64 {
-		if prover.freeWorkerCount == 0 || d.isAnswerLate(prover, 1) {
+		if prover.freeWorkerCount == 0 && d.ticks-prover.reportTick < fullTicks || d.isAnswerLate(prover, 1) {
 			return math.Inf(1)
 		}
 		speed := cmp.Or(prover.meanSpeed, unknownSpeed)

@@ -144,7 +144,7 @@ func (d *Dispatcher) packRuns() []run {
 
 // listWaitingRuns returns the runs that need a worker, oldest first.
 func (d *Dispatcher) listWaitingRuns() []run {
-	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].wait == waitForSeal || d.isEarly(blocks) })
+	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].wait == waitForSeal })
 }
 
 func (r run) isFollowedBy(next *queuedBlock) bool {

@@ -65,9 +65,7 @@ func (c *testCluster) varySpeeds() {
 
 func runUnevenPool(t testing.TB, pool unevenPool, warmUp, duration time.Duration) (result unevenResult) {
 	c := newTestCluster(t, pool.clusterOptions)
-	c.changeConfig(func(config *wire.Config) {
-		config.Nodes, config.Placements = slices.Repeat([]*wire.NodeConfig{{}}, len(c.nodes)), slices.Repeat([]*wire.Placement{{}}, len(c.shards))
-	})
+	c.setClusterSize(len(c.shards))
 	c.network.MinLatency, c.network.MaxLatency = 700*time.Microsecond, 2*time.Millisecond
 	if pool.hasRegions {
 		c.network.GetLinkDelay = func(from, to string) time.Duration { return getRoundTrip(from, to) / 2 }
@@ -164,18 +162,6 @@ func TestFewUnevenWorkersGiveNearlyTheLeastLatency(t *testing.T) {
 	}
 }
 
-func TestOnlyBusyShardGetsAllWorkers(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 1, proverCount: 2, workerCount: 8, proofTime: 3 * time.Second})
-	c.changeConfig(func(config *wire.Config) {
-		config.Nodes, config.Placements = slices.Repeat([]*wire.NodeConfig{{}}, 3), slices.Repeat([]*wire.Placement{{}}, 64)
-	})
-	c.runLoad(10 * time.Second)
-	c.latencies = nil
-	c.runLoad(5 * time.Second)
-	c.requireResults(3*time.Second + 2*dispatchTime)
-}
-
 func TestProgressReportsDoNotWidenTheSearchForAWorker(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 16, workerCount: 1})
@@ -207,6 +193,7 @@ func BenchmarkUnevenPool(b *testing.B) {
 		newUnevenPool("regions", 24, 39, 8, proofTime, 0.15),
 		newUnevenPool("enough", 3, 232, 8, 3*time.Second, 0),
 		newUnevenPool("nominal", 3, 128, 8, 3*time.Second, 0),
+		newUnevenPool("one", 3, 8, 8, 3*time.Second, 0),
 		newUnevenPool("short", 3, 24, 8, 3*time.Second, 0),
 	} {
 		b.Run(fmt.Sprint(pool.proofTime, "/", pool.name), func(b *testing.B) {

@@ -1,0 +1,44 @@
+package dispatcher
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// setClusterSize lists the cluster's nodes in the config, and shardCount shards.
+func (c *testCluster) setClusterSize(shardCount int) {
+	c.changeConfig(func(config *wire.Config) {
+		config.Nodes, config.Placements = slices.Repeat([]*wire.NodeConfig{{}}, len(c.nodes)), slices.Repeat([]*wire.Placement{{}}, shardCount)
+	})
+}
+
+func TestLongProofsOnOneWorkerForEachShardEndEvenly(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 48, proverCount: 6, workerCount: 8, proofTime: proof.MaxProofTime})
+	c.setClusterSize(48)
+	c.runLoad(2 * proof.MaxProofTime)
+	c.results, c.latencies = nil, nil
+	var proofCounts []int
+	for range 3 * proof.MaxProofTime / blockInterval {
+		previousCount := len(c.results)
+		c.runLoad(blockInterval)
+		proofCounts = append(proofCounts, len(c.results)-previousCount)
+	}
+	if slices.Max(proofCounts) > 10 || len(c.results) < 3*48*95/100 {
+		t.Errorf("the block intervals had %v proofs, expected at most 10 each, and 95%% of the workers' 4 on average", proofCounts)
+	}
+}
+
+func TestOnlyBusyShardGetsAllWorkers(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 1, proverCount: 2, workerCount: 8, proofTime: 3 * time.Second})
+	c.setClusterSize(64)
+	c.runLoad(10 * time.Second)
+	c.latencies = nil
+	c.runLoad(5 * time.Second)
+	c.requireResults(3*time.Second + 2*dispatchTime)
+}
