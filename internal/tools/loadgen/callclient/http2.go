@@ -94,7 +94,8 @@ func (s *http2Set) openConnection() (*http2Connection, error) {
 	source := bufio.NewReaderSize(socket, readBufferBytes)
 	frames, err := readWholeFrames(source)
 	handshakeTimer.Stop()
-	if h.handleFrames(frames, err); h.failure != nil {
+	h.handleFrames(frames, err)
+	if h.failure != nil {
 		return nil, h.failure
 	}
 	s.client.mutex.Lock()
