@@ -17,9 +17,8 @@ func (e *executor) renewCall(key forwardKey) {
 	}
 }
 
-// tickCalls ends the waits that have timed out. Each other large call gets an empty reply, which keeps its router from
-// resending it: a resend would repeat the reads. For small calls, these replies would cost
-// a slow loop more than the resends do.
+// tickCalls ends the waits that have timed out. Other calls get empty replies, which keep their routers from resending them:
+// resends would repeat the reads, and so keep a queue at the disk from ever draining.
 func (e *executor) tickCalls() {
 	timeoutTicks := e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps)
 	e.heldCalls = slices.DeleteFunc(e.heldCalls, func(current *call) bool {
@@ -45,8 +44,10 @@ func (e *executor) tickCalls() {
 	})
 }
 
+// reportProgress replies to a large call on each tick. For small calls, that would cost a slow loop more than the resends do.
 func (e *executor) reportProgress(current *call) {
-	if len(current.held) > maxReadOperations {
+	if len(current.held) > maxReadOperations || len(current.reads) > 0 && e.env.ticks >= current.nextProgressTick {
+		current.nextProgressTick = e.env.ticks + progressTicks
 		e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward})
 	}
 }

@@ -75,6 +75,8 @@ type call struct {
 	startTime time.Time
 	// renewalTick is that of the arrival, or of the last renewal.
 	renewalTick, nextRenewalRequestTick int
+	// nextProgressTick is the earliest tick for a small call's next empty reply.
+	nextProgressTick int
 	// arrivalTime is the ledger time at which the leader received the forward.
 	arrivalTime block.Timestamp
 	updates     []receipt.Update

@@ -20,6 +20,8 @@ const (
 	waitTicks, waitSteps = 30, 8
 	// renewalTicks is the interval of the requests to renew a call. Two of them fit into a router's longest retry delay.
 	renewalTicks = 5
+	// progressTicks is the interval of the empty replies to a small call that has needed the disk. Each postpones a resend by 800 ms.
+	progressTicks = 6
 	// deadlineMargin lets the refusal of a call that awaits ordering arrive before its deadline: one tick, and two for the links.
 	deadlineMargin = 3 * TickInterval
 )

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -9,12 +10,23 @@ import (
 func TestOnlyALargeForwardThatWaitsIsReportedOnEachTick(t *testing.T) {
 	f := newFixture(t)
 	f.isRandom = true
-	f.submit("", f.newTransfers(1, 6, 4)...)
-	answers := f.submit("", f.newTransfers(sliceOperations, 2, 4)...)
-	for _, expectedCount := range []int{1, 0} {
-		f.Tick()
-		if replies := f.TakeReady().Replies; len(replies) != expectedCount || expectedCount > 0 && len(replies[0].Updates) > 0 {
-			t.Errorf("the replies are %+v, expected %d without updates", replies, expectedCount)
+	small, large := &Forward{Operations: f.newTransfers(1, 6, 4)}, &Forward{Operations: f.newTransfers(sliceOperations, 2, 4)}
+	f.submitForward(small)
+	answers := f.submitForward(large)
+	const tickCount = 2 * progressTicks
+	for _, expected := range []map[*Forward]int{{small: 2, large: tickCount}, {}} {
+		replyCounts := map[*Forward]int{}
+		for range tickCount {
+			f.Tick()
+			for _, reply := range f.TakeReady().Replies {
+				replyCounts[reply.Forward]++
+				if len(reply.Updates) > 0 {
+					t.Errorf("a reply has the updates %+v, expected none", reply.Updates)
+				}
+			}
+		}
+		if !maps.Equal(replyCounts, expected) {
+			t.Errorf("the small forward got %d replies and the large one %d, expected %d and %d", replyCounts[small], replyCounts[large], expected[small], expected[large])
 		}
 		f.completeReads(Input{})
 		f.requireStatus(answers, receipt.StatusAccepted)

@@ -171,7 +171,7 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 			r.handleForwardReply(id, updates)
 			r.resendWithheld(id)
 		case len(updates) == 0:
-			r.postponeResend(id, 0)
+			r.postponeResend(id, maxRetryShift-1)
 		default:
 			err = message.VisitReplies(len(updates), func(id uint64, start, end int) { r.handleForwardReply(id, updates[start:end]) })
 		}
