@@ -18,7 +18,7 @@ resent operation, and sends it again.
 
 ## The loops
 
-The first two are inferred from those counters and the code. The rig below is too small and its runs too short to show them: its leaders refused nothing for those causes.
+The first two are inferred from those counters and the code. The rig below is too small and its runs too short to show them: its leaders refused nothing for those causes. The first was [reproduced later](collapse-reproduced.md).
 
 | Loop | Change | Test |
 | --- | --- | --- |

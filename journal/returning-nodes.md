@@ -47,7 +47,7 @@ Shards already return one at a time, since a node builds one large tree at a tim
 A shard that has lost two replicas stops until one has opened its store, which [takes 3 to 6 s](state-first-copies.md#measurements) on faster cores and with cached files. That is unchanged.
 
 **Open.** In these rigs a single orderer falls about 200 ms behind every 5 to 20 s without any fault, and that second's p99 rises by as much. Its loop does not stall. We did not separate its disk from
-TCP, whose counters showed a few loss probes and closed windows.
+TCP, whose counters showed a few loss probes and closed windows. It was [later traced to BBR](orderer-lag.md).
 
 ## A killed node
 

@@ -1,6 +1,6 @@
 # A stall during a planned change can drop accepted transfers
 
-**Found by** a review of the tests' history. On a busy machine `TestScenarios/RestartNodesInTurn` sees drops after a leader was silent for 125 ms. **This is open, and no fix was attempted.**
+**Found by** a review of the tests' history. On a busy machine `TestScenarios/RestartNodesInTurn` sees drops after a leader was silent for 125 ms. It was [fixed later](stalls.md) for stalls of up to a second, and the two tests below lost their mark.
 
 **Cause.** Followers cannot tell a stall from a failure. They depose the leader, and its open block, which only it has, is lost. Its transfers are reported as dropped, and the default call resends them.
 

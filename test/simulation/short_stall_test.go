@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // The heartbeat timeout of a healthy cluster is between the first two. The third is tolerated only after others, or in a planned change.
@@ -69,4 +71,25 @@ func TestStoppingLeaderWaitsForAStalledSuccessor(t *testing.T) {
 	if epoch := s.getEpoch(0); epoch != 2 {
 		t.Errorf("the epoch after the drain is %d, expected 2", epoch)
 	}
+}
+
+// Nothing tells the first long stall of a healthy cluster from a process that hangs for good.
+func TestKnownBugFirstLongStallCausesNoElection(t *testing.T) {
+	t.Parallel()
+	stallLeader := func(durations ...time.Duration) error {
+		s := startScenario(t)
+		before := s.getEpoch(0)
+		for _, duration := range durations {
+			s.stallLeaderWithOpenBlock(duration)
+			s.runFor(2 * time.Second)
+		}
+		if after := s.getEpoch(0); after != before {
+			return fmt.Errorf("after stalls of %v, the epoch is %d, expected %d", durations, after, before)
+		}
+		return nil
+	}
+	if err := stallLeader(shortStall, 2*shortStall, longStall); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "the epoch is", stallLeader(longStall))
 }
