@@ -50,6 +50,8 @@ type health struct {
 
 	// isAvoided means that the node has asked callers to use another, or has returned and is still behind the others.
 	isAvoided bool
+	// isUnlisted means that the last routing lacked the endpoint, as after the node's removal.
+	isUnlisted bool
 
 	probing       bool
 	lastProbeTick int

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -176,6 +177,9 @@ func (p *Pool) mergeRouting(routing *pollardv1.GetRoutingResponse) error {
 		if p.options.Discover && p.byEndpoint[endpoint] == nil && len(p.nodes) < maxDiscoveredNodes {
 			_ = p.addNode(endpoint) // The shards of an unusable endpoint are reached through other nodes.
 		}
+	}
+	for _, node := range p.nodes {
+		node.isUnlisted = !slices.Contains(routing.Endpoints, node.Endpoint)
 	}
 	return nil
 }

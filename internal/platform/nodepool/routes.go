@@ -117,7 +117,8 @@ func (p *Pool) listTargets() (targets []Target, nearCount int) {
 // first node of a returning region those of all its neighbours.
 func (p *Pool) computeMaxNearRoundTrip(usableNodes []*Node) time.Duration {
 	shortest := usableNodes[0].roundTrip
-	for _, node := range p.nodes {
+	members := slices.DeleteFunc(slices.Clone(p.nodes), func(node *Node) bool { return node.isUnlisted && !node.isAvailable() })
+	for _, node := range members {
 		if node.roundTrip > 0 {
 			shortest = min(shortest, node.roundTrip)
 		}
@@ -130,7 +131,7 @@ func (p *Pool) computeMaxNearRoundTrip(usableNodes []*Node) time.Duration {
 		}
 		return count
 	}
-	if 2*countNear(usableNodes) < countNear(p.nodes) {
+	if 2*countNear(usableNodes) < countNear(members) {
 		return math.MaxInt64
 	}
 	return shortest + maxNearDelay

@@ -60,6 +60,21 @@ func TestAllRegionsShareTheCallsOfOneThatHasFewUsableNodes(t *testing.T) {
 	}
 }
 
+func TestRemovedNodesDoNotCountForTheirRegion(t *testing.T) {
+	p := &Pool{byEndpoint: map[string]*Node{}, options: Options{revocations: new(revocationList)}}
+	for _, name := range []string{"near", "removed-1", "removed-2", "distant"} {
+		p.byEndpoint[name] = &Node{Endpoint: name, health: health{roundTrip: time.Millisecond}}
+		p.nodes = append(p.nodes, p.byEndpoint[name])
+	}
+	p.nodes[0].available, p.nodes[3].available, p.nodes[3].roundTrip = t.Context(), t.Context(), 30*time.Millisecond
+	if err := p.mergeRouting(&pollardv1.GetRoutingResponse{ShardCount: 1, Shards: []*pollardv1.ShardRoute{{}}, Endpoints: []string{"near", "distant"}}); err != nil {
+		t.Fatal(err)
+	}
+	if _, nearCount := p.listTargets(); nearCount != 1 {
+		t.Errorf("%d nodes are near, expected 1", nearCount)
+	}
+}
+
 func TestReturningNodeGetsNoCallsWhileItsHeightIsOld(t *testing.T) {
 	current, returning := &Node{health: health{available: t.Context(), height: 900}}, &Node{}
 	p := &Pool{ctx: t.Context(), nodes: []*Node{current, returning}, options: Options{revocations: new(revocationList)}}
