@@ -140,7 +140,7 @@ second run: they withheld 1 to 54% of single nodes' time in the first 90 s, and 
 | Worst second of the run, with no fault | 3.5 | | 3.9 | | |
 
 - **The step is no longer refused,** and costs no latency. 288 refusals came in the following 10 s.
-- **The return is now cheaper than the loss.** It still refused 64,000 batched payments as `unavailable`, and another 66,000 were refused as `overloaded` a minute later. We did not trace either.
+- **The return is now cheaper than the loss.** It still refused 64,000 batched payments as `unavailable`, and another 66,000 were refused as `overloaded` a minute later. We did not trace either [until later](region-loss-and-return.md).
 - **The loss is unchanged.** The orderers had a leader after 0.2 s, and all 24 new shard leaders led within 2 s, but the batches' p99 stayed above 2 s for 12 s. That is not traced.
 - **Quiet seconds are slower, although proofs were quicker.** The probable cause is the hosts. The median p99 of each 10 s follows the most starved machine's withheld time with a correlation of 0.6, and the run's worst second is when a node that leads
   three shards lost 60% of its time. A node that is starved so is not treated as slow, and keeps its shards. Since the hosts differed, this run neither shows nor excludes a regression.

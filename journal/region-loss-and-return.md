@@ -24,9 +24,9 @@ There the calls of 39 took up to 3.6 s for 4 s after the loss, and 1.4 to 1.8 s 
 | Cause | Evidence | Change | Its own gain |
 | --- | --- | --- | --- |
 | **All shards of a region had their successors in one other region** | All 24 new leaders were in c, which then led 40 shards to b's 24. Its nodes sent 100 MB/s, and b's 55. The loss of b would have given 48 and 16 | Placement balances the successors by zone | 32 and 32 after any loss, and 3 to 5 shards on each node |
-| c's provers were short, so jobs went to b over connections that had carried nothing | About 100 jobs timed out in the first 3 s. In the third rig one such proof took 1,336 ms instead of 470, and nine later blocks waited for it | Nodes pad their connections to distant provers up to a window of 2 MiB | Third rig, two alternating pairs: 4 and 4 lost jobs before, and none after. Worst second 1,852 and 2,357 ms before; 1,742 and 1,753 after |
-| Every survivor built about three standby trees, one after another | The busiest nodes were 85 to 90% busy for 12 s, and 75 to 85% afterwards. A tree takes a core for 2.5 to 3 s | No standby starts while the followers are no majority, since no failover could use it | Fourth rig: 0.5 cores less on each survivor for 8 s |
-| All callers of a went to b, the nearest | b served two thirds of all calls, but is sized for half | The Go SDK uses all regions while fewer than half of the nearest one's nodes are usable | See below |
+| c's provers were short, so jobs went to b over connections that had carried nothing | 105 jobs timed out in the first 3 s. In the third rig one such proof took 1,336 ms instead of 470, and nine later blocks waited for it | Nodes pad their connections to distant provers up to a window of 2 MiB | Third rig, two alternating pairs: 4 and 4 lost jobs before, and none after. Worst second 1,852 and 2,357 ms before; 1,742 and 1,753 after |
+| Every survivor built about three standby trees, one after another | The busiest nodes were 85 to 90% busy for 12 s, and 75 to 85% afterwards. A tree takes a core for 2.5 to 3 s | No standby starts while the followers are no majority, since no failover could use it | 0.4 to 0.6 cores less on each survivor for 8 s, in the fourth rig |
+| All callers of a went to b, the nearest | b served two thirds of all calls, but is sized for half | The Go SDK uses all regions while fewer than half of the nearest one's nodes are usable | b and c use equal cores: see below |
 
 The placement spread each *leader's* shards over different nodes, and its test had the zones in rotation. A topology file that lists one region after the other put all those nodes in one region.
 The new pass only reorders followers, and keeps the old rule, so the previous release does not undo it. With more zones than replicas, or two nodes in a zone, the balance is only partial.
@@ -54,7 +54,29 @@ So the SDK itself avoids a returning node whose height is over a second behind t
 | Before | 14,891 | 2,742 |
 | With `avoid` | 0 | 1,003 |
 
-MEASUREMENTS
+## Release 5 against all changes
+
+One node in each region, those of b and c on 2 cores each. 6 shards of 15 million accounts, 60,000 payments and 120,000 reads a second, proofs of 330 ms, and region a cut off for 14 s. Two alternating pairs, with the data on tmpfs.
+
+| | Release 5 | With the changes |
+| --- | --- | --- |
+| Cores of b; of c, from the third to the eighth second | 1.8, 1.7; 1.6, 1.5 | 0.9, 1.0; 0.9, 1.1 |
+| Cores of b; of c, later | 1.2, 1.1; 1.0, 0.9 | 1.0, 1.1; 1.0, 1.1 |
+| The calls' p99 in the worst second of the loss, ms | 1,471; 1,422 | 1,442; 1,537 |
+| From the third to the twelfth second | 1,039; 966 | 918; 877 |
+| After the return | 3,241; 856 | 918; 909 |
+
+The first two seconds are unchanged: they are [the failover itself](losing-the-leader-region.md#what-remains). This rig has nothing for the placement to change.
+An earlier series on the fourth rig had worse latencies with each change, up to 3.5 s with refusals, while the CPU time of every process fell and no log showed an event. We attribute that to the machine's other work, but did not show it.
+
+`BenchmarkRegions` now has this fault. It needs root and 12 cores:
+
+```sh
+go test ./test/faults -run NONE -bench 'Regions/region_a_cut_off_from' -benchtime 1x -v -sysctl "$PWD/deploy/sysctl/pollard.conf" -region-mtu 60000 \
+  -region-nodes 1 -region-node-cores 2 -region-shards 6 -region-accounts 93000000 -region-rate 60000 -region-proof-time 330ms -region-workers 10 \
+  -fault-phase 14s -generator-flags '--interface grpc --whole-calls --batch-interval 2ms --checked-accounts 100000'
+```
+
 ## The steady tail
 
 | Step of a payment, with the ordering leader in a | Least one-way times, ms | Taken |
@@ -90,6 +112,7 @@ In the rigs, ordering and replication rose together by 200 to 500 ms in many sec
 
 - We expected the 12 s from the tree builds or from the hot shard, and built four rigs for them. With one node in each region, none could show the placement. One look at the names of the new leaders did.
 - We took the provers' mean utilization of 54% after the loss for enough. It hid one region without a spare worker.
+- The SDK first counted removed nodes for their region, which would have spread a long-lived client's reads for good.
 - The first form of the catch-up flag had its own timer. That shifted the simulation's random numbers, and two tests failed. One had not ensured that a copy ends before the replay beside it, and now does.
 
 ## Tests

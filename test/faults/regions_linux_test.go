@@ -221,16 +221,29 @@ func (c *regionalCluster) startProcess(process *harness.Process) error {
 	return process.StartFromThread(func() error {
 		var nodeNumber int
 		if _, err := fmt.Sscanf(process.Name, "node-%d", &nodeNumber); err == nil && *regionNodeCores > 0 {
-			var cores unix.CPUSet
-			for offset := range *regionNodeCores {
-				cores.Set((nodeNumber-1)**regionNodeCores + offset)
-			}
-			if err := unix.SchedSetaffinity(0, &cores); err != nil {
+			if err := bindThread((nodeNumber-1)**regionNodeCores, *regionNodeCores); err != nil {
 				return fmt.Errorf("bind %s to %d cores: %w", process.Name, *regionNodeCores, err)
 			}
 		}
 		return c.locations[process.Name].enterNamespace()
 	})
+}
+
+// bindThread restricts the calling thread to coreCount of the cores that it may use, from the one at firstIndex.
+func bindThread(firstIndex, coreCount int) error {
+	var allowed, bound unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	for core, index := 0, 0; index < min(firstIndex+coreCount, allowed.Count()); core++ {
+		if allowed.IsSet(core) {
+			if index >= firstIndex {
+				bound.Set(core)
+			}
+			index++
+		}
+	}
+	return unix.SchedSetaffinity(0, &bound)
 }
 
 func (c *regionalCluster) runClient(location *region, arguments ...string) ([]byte, error) {
