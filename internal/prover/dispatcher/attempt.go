@@ -37,6 +37,8 @@ type attempt struct {
 	phase    attemptPhase
 	speed    attemptSpeed
 	sendTime time.Time
+	// precedingCount is the number of this node's jobs that were undelivered at sendTime, to any prover.
+	precedingCount int
 	// reportTick is the time of the last report that listed the job, or else of sending it. The reports have come without a
 	// timeout since startTick, which is unset in attemptSent. Invariant: startTick <= reportTick.
 	reportTick, startTick int
@@ -91,9 +93,7 @@ func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) (confirmed *
 		confirmed = &attempt{prover: prover, reportTick: d.ticks}
 		job.attempts = append(job.attempts, confirmed)
 	} else if !confirmed.isDelivered() {
-		elapsed := d.options.Loop.Now().Sub(confirmed.sendTime)
-		prover.link.recordDelivery(elapsed)
-		d.metrics.deliverySeconds.Observe(elapsed.Seconds())
+		d.recordDelivery(prover, d.options.Loop.Now().Sub(confirmed.sendTime))
 	}
 	if !confirmed.isDelivered() || confirmed.isOverdue {
 		confirmed.startTick = d.ticks
@@ -132,7 +132,7 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		timeoutTicks += (job.byteCount + len(job.progress.GetLog())) / transferBytesPerTick
 		// A job may wait behind others on a saturated link, where each duplicate displaces a proof.
 		roundTrip := a.prover.link.roundTrip.Get()
-		timeoutTicks = max(job.getTimeoutTicks(timeoutTicks), timeoutTicks+countTicks(2*max(a.prover.link.deliveryTime, roundTrip)), countTicks(roundTrip+d.poolJitter))
+		timeoutTicks = max(job.getTimeoutTicks(timeoutTicks), timeoutTicks+countTicks(d.getDeliveryTimeout(a)), countTicks(roundTrip+d.poolJitter))
 	}
 	a.isOverdue = d.ticks-a.reportTick >= timeoutTicks
 	if d.isLagging(a) {

@@ -76,6 +76,8 @@ type Dispatcher struct {
 	// tickLateness is the time between ticks beyond two intervals. The last tick came at tickTime of readClock.
 	tickLateness detector.DelayEstimator
 	tickTime     time.Duration
+	// deliveryTime is link.deliveryTime over all provers of this region. It shows the speed of this node's own link.
+	deliveryTime time.Duration
 	// milestoneTime is the time of an attempt's last milestone, which also waits for the witness check.
 	milestoneTime detector.DelayEstimator
 	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.

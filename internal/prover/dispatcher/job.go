@@ -132,7 +132,7 @@ func (d *Dispatcher) sendAttempt(job *job, prover *remoteProver, kind string) {
 	for _, queued := range job.blocks {
 		message.Blocks = append(message.Blocks, queued.encoded)
 	}
-	sent := &attempt{prover: prover, sendTime: d.options.Loop.Now(), reportTick: d.ticks}
+	sent := &attempt{prover: prover, sendTime: d.options.Loop.Now(), reportTick: d.ticks, precedingCount: d.countUndeliveredJobs()}
 	if d.isSlow(prover) {
 		sent.speed = speedLagging
 	}

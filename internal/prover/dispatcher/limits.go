@@ -74,6 +74,10 @@ const (
 	minFurtherLag = 100 * time.Millisecond
 	// speedWindowsPerProof sets the time over which speeds are averaged to choose a prover.
 	speedWindowsPerProof = 4
+	// deliveriesPerMove is the cost of a move, whose transfer also delays the node's next jobs.
+	deliveriesPerMove = 3
+	// deliveryTimeSamples is about the number of jobs that Dispatcher.deliveryTime averages.
+	deliveryTimeSamples = 8
 	// maxMovesPerProof sets the least time that a job stays on one worker.
 	maxMovesPerProof = 8
 	// minResumeGain is the least expected gain for which a running job is resumed on another prover.

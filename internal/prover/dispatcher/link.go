@@ -50,3 +50,25 @@ func (l *link) recordDelivery(elapsed time.Duration) {
 func (l *link) recordLoss(elapsed time.Duration) {
 	l.deliveryTime, l.extraWindow = min(max(l.deliveryTime, elapsed), maxDeliveryTime), l.extraWindow/2
 }
+
+func (d *Dispatcher) recordDelivery(prover *remoteProver, elapsed time.Duration) {
+	prover.link.recordDelivery(elapsed)
+	d.metrics.deliverySeconds.Observe(elapsed.Seconds())
+	if d.getDetour(prover) == 0 {
+		d.deliveryTime += (min(elapsed, maxDeliveryTime) - d.deliveryTime) / deliveryTimeSamples
+	}
+}
+
+func (d *Dispatcher) countUndeliveredJobs() (count int) {
+	for _, prover := range d.provers {
+		count += prover.link.undeliveredCount
+	}
+	return count
+}
+
+// getDeliveryTimeout allows twice the usual time, and the time of the jobs that precede a on this node's link. A duplicate
+// would queue behind them too. See journal/saturated-node-link.md.
+func (d *Dispatcher) getDeliveryTimeout(a *attempt) time.Duration {
+	sharedTime := min(time.Duration(2+a.precedingCount)*d.deliveryTime, 2*maxDeliveryTime)
+	return max(2*a.prover.link.deliveryTime, 2*a.prover.link.roundTrip.Get(), sharedTime)
+}

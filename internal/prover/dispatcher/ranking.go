@@ -82,7 +82,8 @@ func (d *Dispatcher) isFaster(prover *remoteProver, a *attempt) bool {
 	if d.areWorkersShort() && proverSlowdown > d.poolSlowdown {
 		return false // The job would fall further behind there, and move again.
 	}
-	return slowdown > fasterRatio*proverSlowdown && d.estimateRemainingTime(a, slowdown-proverSlowdown) > minResumeGain+prover.link.deliveryTime
+	cost := max(prover.link.deliveryTime, deliveriesPerMove*d.deliveryTime)
+	return slowdown > fasterRatio*proverSlowdown && d.estimateRemainingTime(a, slowdown-proverSlowdown) > minResumeGain+cost
 }
 
 // averageSpeed adds a reported speed, which stands for elapsedTicks, to mean. A prover's own average is as short as the

@@ -157,3 +157,20 @@ func TestDistantProverIsChargedTheDeliveryOfItsJobs(t *testing.T) {
 	c.runLoad(3 * time.Second)
 	c.requireResults(proofTime*13/10 + tickInterval + dispatchTime)
 }
+
+func TestFastProverIsAskedAgainSoonAfterItWasFull(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 4, workerCount: 1})
+	dispatcher := c.dispatchers[0]
+	for _, prover := range dispatcher.provers {
+		prover.meanSpeed = 50
+	}
+	fastest := dispatcher.provers[0]
+	fastest.meanSpeed, fastest.freeWorkerCount = 100, 0
+	for reportAge, isExpectedFirst := range map[int]bool{0: false, fullTicks: true} {
+		fastest.reportTick = dispatcher.ticks - reportAge
+		if isFirst := dispatcher.rankProvers()[0] == fastest; isFirst != isExpectedFirst {
+			t.Errorf("%d ticks after its report without a free worker, the fastest prover is first: %t, expected %t", reportAge, isFirst, isExpectedFirst)
+		}
+	}
+}

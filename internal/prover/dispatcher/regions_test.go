@@ -18,11 +18,13 @@ import (
 // regionRoundTrips is in milliseconds, and is indexed by the numbers of two processes modulo 3.
 var regionRoundTrips = [3][3]int{{0, 30, 60}, {30, 0, 70}, {60, 70, 0}}
 
-func getRegion(name string) int {
+func getProcessNumber(name string) int {
 	_, suffix, _ := strings.Cut(name, "-")
 	number, _ := strconv.Atoi(suffix) // Every name ends in a number.
-	return number % 3
+	return number
 }
+
+func getRegion(name string) int { return getProcessNumber(name) % 3 }
 
 func getRoundTrip(from, to string) time.Duration {
 	return time.Duration(regionRoundTrips[getRegion(from)][getRegion(to)]) * time.Millisecond

@@ -17,11 +17,16 @@ import (
 // machineSlowdowns repeat over the provers. They fit a run on shared hosts, where 3 s proofs took 5.4 s at p50 and 8.4 s at p99.
 var machineSlowdowns = []float64{1.45, 1.6, 1.7, 1.75, 1.8, 1.9, 2.1, 2.7}
 
+// nationalLinkTimes fit a run of the national peak, whose jobs have 3 MB.
+var nationalLinkTimes = []time.Duration{20e6, 25e6, 25e6, 30e6, 30e6, 30e6, 35e6, 65e6}
+
 // unevenPool describes busy shards whose provers differ in speed, on hosts that stall their processes.
 type unevenPool struct {
 	name string
 	clusterOptions
 	hasRegions bool
+	// linkTimes, if set, repeat over the nodes. Each is the mean time of one job on the link that all of a node's jobs share.
+	linkTimes []time.Duration
 	// A node stalls for stallShare of the time, and a prover for half of that.
 	stallShare float64
 }
@@ -79,7 +84,7 @@ func runUnevenPool(t testing.TB, pool unevenPool, warmUp, duration time.Duration
 			c.stallRepeatedly(c.provers[config.GetName()].process, pool.stallShare/2)
 		}
 	}
-	link, isSent := c.NewProcess(), map[uint64]bool{}
+	link, isSent, idleTimes := c.NewProcess(), map[uint64]bool{}, map[string]time.Duration{}
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 		c.countMessage(from, to, message)
 		job, isJob := message.(*wire.ProofJob)
@@ -87,8 +92,13 @@ func runUnevenPool(t testing.TB, pool unevenPool, warmUp, duration time.Duration
 			return true
 		}
 		transferTime := c.DrawDuration(2*time.Millisecond, 6*time.Millisecond)
+		if pool.linkTimes != nil {
+			linkTime := pool.linkTimes[getProcessNumber(from.Name)%len(pool.linkTimes)]
+			idleTimes[from.Name] = max(idleTimes[from.Name], c.Now()) + c.DrawDuration(linkTime/2, linkTime*3/2)
+			transferTime = idleTimes[from.Name] - c.Now()
+		}
 		if pool.hasRegions {
-			transferTime = 4*transferTime + getRoundTrip(from.Name, to)*3/2
+			transferTime += getRoundTrip(from.Name, to) * 3 / 2
 		}
 		link.AfterFunc(transferTime, func() { c.provers[to].handler(from, message) })
 		if sent := c.findJobBlocks(job.GetId()); !isSent[job.GetId()] {
@@ -141,7 +151,7 @@ func (c *testCluster) findJobBlocks(id uint64) run {
 
 func newUnevenPool(name string, nodeCount, proverCount, workerCount int, proofTime time.Duration, stallShare float64) unevenPool {
 	options := clusterOptions{seed: 1, nodeCount: nodeCount, shardCount: 64, proverCount: proverCount, workerCount: workerCount, proofTime: proofTime}
-	return unevenPool{name: name, clusterOptions: options, hasRegions: nodeCount > 3, stallShare: stallShare}
+	return unevenPool{name: name, clusterOptions: options, stallShare: stallShare}
 }
 
 func TestFewUnevenWorkersGiveNearlyTheLeastLatency(t *testing.T) {
@@ -159,6 +169,19 @@ func TestFewUnevenWorkersGiveNearlyTheLeastLatency(t *testing.T) {
 	}
 	if result.jobsPerProof > 3 || result.workPerProof > 1.1 {
 		t.Errorf("a proof took %.2f jobs and %.2f times its work, expected at most 3 and 1.1", result.jobsPerProof, result.workPerProof)
+	}
+}
+
+func TestBusyLinkOfANodeDoesNotCollapse(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		// One job for each block takes 78% of the link.
+		pool := newUnevenPool("", 1, 13, 2, proofTime, 0.15)
+		pool.seed, pool.shardCount, pool.linkTimes = seed, 3, []time.Duration{65 * time.Millisecond}
+		result := runUnevenPool(t, pool, 2*time.Second, time.Minute)
+		if latency := getQuantile(result.total, 0.99); latency > 700*time.Millisecond || result.jobsPerProof > 1.25 {
+			t.Errorf("seed %d: the p99 is %s with %.2f jobs for each proof, expected at most 700ms and 1.25", seed, latency, result.jobsPerProof)
+		}
 	}
 }
 
@@ -186,11 +209,13 @@ func TestProgressReportsDoNotWidenTheSearchForAWorker(t *testing.T) {
 
 // BenchmarkUnevenPool reports simulated times. Its ns/op is the CPU time of the whole simulation.
 func BenchmarkUnevenPool(b *testing.B) {
+	national := newUnevenPool("regions", 24, 39, 8, proofTime, 0.15)
+	national.hasRegions, national.linkTimes = true, nationalLinkTimes
 	for _, pool := range []unevenPool{
 		newUnevenPool("quiet", 3, 24, 8, proofTime, 0),
 		newUnevenPool("stalls", 3, 24, 8, proofTime, 0.15),
 		newUnevenPool("tight", 3, 16, 8, proofTime, 0.15),
-		newUnevenPool("regions", 24, 39, 8, proofTime, 0.15),
+		national,
 		newUnevenPool("enough", 3, 232, 8, 3*time.Second, 0),
 		newUnevenPool("nominal", 3, 128, 8, 3*time.Second, 0),
 		newUnevenPool("one", 3, 8, 8, 3*time.Second, 0),
