@@ -100,7 +100,7 @@ func (s *testShard) run(duration time.Duration) string {
 // TestScenarios runs the files in testdata. Each command may have these arguments, and then runs for=DURATION:
 //
 //	start replicas=(a,b,c)   creates the shard, the preferred leader first
-//	set NAME down | up | restart | stopping | avoids-leading | state-only | stalled | no-chain | warm | latency=D | cpu-delay=D | lacks-prover=B | eligible=B | catching-up=B | cut=(NAMES)
+//	set NAME down | up | restart | stopping | avoids-leading | state-only | stalled | no-chain | warm | latency=D | cpu-delay=D | unconfirmed-delay=D | lacks-prover=B | eligible=B | catching-up=B | cut=(NAMES)
 //	wait [chain-electing=B] [step-delay=D]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -141,6 +141,8 @@ func TestScenarios(t *testing.T) {
 					r.member.Latency, _ = time.ParseDuration(argument.Vals[0])
 				case "cpu-delay":
 					data.ScanArgs(t, "cpu-delay", &r.member.CPUDelay)
+				case "unconfirmed-delay":
+					data.ScanArgs(t, "unconfirmed-delay", &r.member.UnconfirmedDelay)
 				case "lacks-prover":
 					r.member.Status.LacksProver = argument.Vals[0] == "true"
 				case "eligible":

@@ -88,7 +88,7 @@ func isFit(voter, own *peers.Member) bool {
 
 // isFarFaster ignores what own's wait for a core explains. Only its node can tell whether the peers have room for that load.
 func isFarFaster(voter, own *peers.Member) bool {
-	return detector.IsOutlier(own.Latency-voter.Allowance-own.CPUDelay, max(voter.Latency, voter.CPUDelay))
+	return detector.IsOutlier(own.Latency-own.UnconfirmedDelay-own.CPUDelay-voter.Allowance, max(voter.Latency, voter.CPUDelay))
 }
 
 func (e *Election) observeVoters(input *Input) {

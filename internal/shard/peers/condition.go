@@ -15,6 +15,10 @@ const (
 	// A node becomes slow after slowTicks in which a peer was faster, and stays so for recoveryTicks after the last.
 	slowTicks     = int(300 * time.Millisecond / heartbeatInterval)
 	recoveryTicks = int(3 * time.Second / heartbeatInterval)
+	// A read from the orderers also measures them, so a slowness that nothing else shows must last chainTicks longer, unless
+	// it exceeds maxUnconfirmedDelay.
+	maxUnconfirmedDelay = 500 * time.Millisecond
+	chainTicks          = int(time.Second / heartbeatInterval)
 )
 
 // Condition compares a node with its peers. It is immutable.
@@ -24,6 +28,8 @@ type Condition struct {
 	Latency time.Duration
 	// CPUDelay is the part of Latency that the node's wait for a core can explain. Only IsStarved reacts to that part.
 	CPUDelay time.Duration
+	// UnconfirmedDelay is the part of Latency that may be a short delay of an orderer. It is no reason to move work yet.
+	UnconfirmedDelay time.Duration
 	// IsSlow means that a peer has lately had a far lower Latency, or that IsStarved is set. It is false if all nodes are equally slow.
 	IsSlow bool
 	// IsStarved means that the node should lead no shard and get no calls, for lack of CPU time: see starvation.go.
@@ -41,6 +47,8 @@ type Condition struct {
 // assessor holds the measurements behind a Condition.
 type assessor struct {
 	chainLatency detector.Latency
+	// chainHistory has its values of the last chainTicks.
+	chainHistory [chainTicks]time.Duration
 	// probeTick is the tick at which the last probe started.
 	probeTick int64
 	isProbing bool
@@ -54,10 +62,16 @@ func (m *Monitor) GetCondition() *Condition { return m.condition.Load() }
 
 func (m *Monitor) assessCondition() {
 	a, ticks := &m.assessor, m.ticks.Load()
+	chainLatency, localLatency := m.measureChain(), max(m.measureLinks(), m.measureReplicas())
 	condition := &Condition{
-		Latency: max(m.measureChain(), m.measureLinks(), m.measureReplicas()), CPUDelay: computeCPUDelay(m.cpu.report), Load: m.cpu.report,
+		Latency: max(chainLatency, localLatency), CPUDelay: computeCPUDelay(m.cpu.report), Load: m.cpu.report,
 		IsStarved: m.cpu.starvation.isStarved, FirstHeldShard: m.cpu.starvation.findFirstHeldShard(m.readClock(), m.options.ShardCount),
 	}
+	a.chainHistory[ticks%int64(chainTicks)] = chainLatency
+	if chainLatency <= maxUnconfirmedDelay {
+		condition.UnconfirmedDelay = condition.Latency - max(slices.Min(a.chainHistory[:]), localLatency)
+	}
+	ownLatency := condition.Latency - condition.UnconfirmedDelay - condition.CPUDelay
 	// lowest is the latency of the fastest node. The allowance of a peer counts half, since IsOutlier doubles it.
 	lowest := condition.Latency
 	var connected []*remote
@@ -75,7 +89,7 @@ func (m *Monitor) assessCondition() {
 		switch state := current.state.Load(); {
 		case detector.IsOutlier(state.getLatency()-state.allowance, lowest):
 			condition.ImpairedNodes = append(condition.ImpairedNodes, current.name)
-		case detector.IsOutlier(condition.Latency-state.allowance-condition.CPUDelay, max(state.getLatency(), state.getCPUDelay())):
+		case detector.IsOutlier(ownLatency-state.allowance, max(state.getLatency(), state.getCPUDelay())):
 			condition.FasterPeers = append(condition.FasterPeers, current.name)
 		}
 	}

@@ -71,6 +71,8 @@ type Member struct {
 	Latency time.Duration
 	// CPUDelay is the part of a Latency that its node's wait for a core can explain.
 	CPUDelay time.Duration
+	// UnconfirmedDelay is the field of Condition, which only the member's own node knows.
+	UnconfirmedDelay time.Duration
 	// RoundTrip is the time in which a heartbeat is echoed.
 	RoundTrip time.Duration
 	// Allowance is the difference between the member's Latency and this node's that their regions explain. Comparisons

@@ -135,6 +135,21 @@ func TestOrderingElectionMakesNoNodeSlow(t *testing.T) {
 	}
 }
 
+func TestShortDelayOfAnOrdererMakesNoNodeSlow(t *testing.T) {
+	c := startCluster()
+	node := c.nodes["a"]
+	isSlow := func() bool { return node.GetCondition().IsSlow }
+	node.chainDelay = 200 * time.Millisecond
+	c.AfterFunc(1200*time.Millisecond, func() { node.chainDelay = 0 })
+	if c.RunUntil(5*time.Second, isSlow) {
+		t.Errorf("the condition is %+v, expected a delay of 1.2 s to be ignored", node.GetCondition())
+	}
+	node.chainDelay = 200 * time.Millisecond
+	if !c.RunUntil(2500*time.Millisecond, isSlow) {
+		t.Errorf("the condition is %+v, expected a lasting delay to make the node slow", node.GetCondition())
+	}
+}
+
 func TestDistantNodeIsSlowOnlyAfterTheSameDelayAsOthers(t *testing.T) {
 	roundTrips := map[string]time.Duration{"ab": 30 * time.Millisecond, "ac": 60 * time.Millisecond, "bc": 70 * time.Millisecond}
 	for name, floor := range map[string]time.Duration{"b": roundTrips["ab"], "c": roundTrips["ac"]} {

@@ -109,7 +109,8 @@ func (e *environment) receiveCredits(ordered *chain.OrderedBlock) {
 func (e *environment) refreshMembers(status *wire.ReplicaStatus) {
 	condition := e.Monitor.GetCondition()
 	e.own = peers.Member{
-		Name: e.Name, Incarnation: e.Incarnation, IsConnected: true, IsRecent: true, Latency: condition.Latency, CPUDelay: condition.CPUDelay, Status: status,
+		Name: e.Name, Incarnation: e.Incarnation, IsConnected: true, IsRecent: true, Status: status,
+		Latency: condition.Latency, CPUDelay: condition.CPUDelay, UnconfirmedDelay: condition.UnconfirmedDelay,
 	}
 	collect := func(members []peers.Member, names []string) []peers.Member {
 		for _, name := range names {
