@@ -1,5 +1,7 @@
 # A node that is short of CPU time keeps its shards
 
+This entry describes release 5. [The next one](starvation.md) has the fix.
+
 **Found** on separate machines, at [an eighth of the national peak](national-peak.md#the-emptied-node-on-a-smaller-cluster): three nodes of 8 cores in three regions, 8 shards, and 125,000 payments and 250,000 reads a second.
 A node needed 1.9 cores. Then the host of one withheld 50 to 72% of its time, which left it 2.2 to 2.9 cores.
 

@@ -9,7 +9,7 @@ import (
 // A node decides once, for all of its shards and callers, that it is starved: it is short of CPU time, it gets far less of
 // it than its peers do, and they have spare time for its load. A node that is only the busiest, or whose peers are as short,
 // is not starved. Without its load a starved node looks fast, so only its capacity ends that state.
-// See journal/starved-node.md.
+// See journal/starvation.md.
 
 const (
 	// A starved node has under starvedShare of a peer's capacity.
