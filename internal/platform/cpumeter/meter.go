@@ -20,7 +20,11 @@ const (
 )
 
 // Usage has the means of an interval, in cores.
-type Usage struct{ UsedCores, SpareCores float64 }
+type Usage struct {
+	UsedCores, SpareCores float64
+	// DeniedCores is what runnable threads did not get from the kernel or the hypervisor. It may be too low while cores are idle.
+	DeniedCores float64
+}
 
 // Meter is not safe for concurrent use.
 type Meter struct {
@@ -90,12 +94,16 @@ func computeUsage(start, end totals, limitCores float64) (_ Usage, lacksIdleTime
 	grantedShare := computeShare(busyTime, stolenTime)
 	lacksIdleTime = spareCores < (limitCores-usedCores)/2
 	spareCores *= grantedShare
+	deniedTime := stolenTime
 	// Work of a lower priority leaves no idle time either, but the process's threads do not wait for it.
 	if runningTime := end.threads.running - start.threads.running; start.threads.running > 0 && runningTime > 0 {
-		runningShare := computeShare(runningTime, end.threads.waiting-start.threads.waiting)
+		waitingTime := max(0, end.threads.waiting-start.threads.waiting)
+		deniedTime += waitingTime
+		runningShare := computeShare(runningTime, waitingTime)
 		spareCores = max(spareCores, min(limitCores, float64(end.cores.count))*grantedShare*runningShare-usedCores)
 	}
-	return Usage{UsedCores: usedCores, SpareCores: max(0, min(limitCores-usedCores, spareCores))}, lacksIdleTime
+	spareCores = max(0, min(limitCores-usedCores, spareCores))
+	return Usage{UsedCores: usedCores, SpareCores: spareCores, DeniedCores: deniedTime.Seconds() / elapsed}, lacksIdleTime
 }
 
 // computeShare returns the share of grantedTime in the sum of both times, or 1 if deniedTime is not positive.

@@ -19,23 +19,24 @@ func TestSpareCoresReflectEachKindOfShortage(t *testing.T) {
 	const second = time.Second
 	// Each case is one second of a process that uses 1 of its 4 cores.
 	for name, test := range map[string]struct {
-		limitCores float64
-		cores      coreTimes
-		threads    threadTimes
-		expected   float64
+		limitCores              float64
+		cores                   coreTimes
+		threads                 threadTimes
+		spareCores, deniedCores float64
 	}{
-		"idle cores":               {4, coreTimes{busy: second, idle: 3 * second}, threadTimes{}, 3},
-		"no statistics":            {4, coreTimes{}, threadTimes{}, 3},
-		"a quota":                  {1.5, coreTimes{busy: second, idle: 3 * second}, threadTimes{}, 0.5},
-		"busy loops":               {4, coreTimes{busy: 4 * second}, threadTimes{running: second, waiting: 3 * second}, 0},
-		"work of a lower priority": {4, coreTimes{busy: 4 * second}, threadTimes{running: second}, 3},
-		"a host that steals half":  {4, coreTimes{busy: second, idle: 2 * second, stolen: second}, threadTimes{}, 1},
+		"idle cores":               {4, coreTimes{busy: second, idle: 3 * second}, threadTimes{}, 3, 0},
+		"no statistics":            {4, coreTimes{}, threadTimes{}, 3, 0},
+		"a quota":                  {1.5, coreTimes{busy: second, idle: 3 * second}, threadTimes{}, 0.5, 0},
+		"busy loops":               {4, coreTimes{busy: 4 * second}, threadTimes{running: second, waiting: 3 * second}, 0, 3},
+		"work of a lower priority": {4, coreTimes{busy: 4 * second}, threadTimes{running: second}, 3, 0},
+		"a host that steals half":  {4, coreTimes{busy: second, idle: 2 * second, stolen: second}, threadTimes{}, 1, 1},
 	} {
 		start := totals{cores: coreTimes{count: 4}, threads: threadTimes{running: second}}
 		end := totals{time: start.time.Add(second), processTime: second, cores: test.cores, threads: test.threads}
 		end.cores.count, end.threads.running = 4, end.threads.running+second
-		if actual, _ := computeUsage(start, end, test.limitCores); actual != (Usage{UsedCores: 1, SpareCores: test.expected}) {
-			t.Errorf("%s: the usage is %+v, expected 1 used and %v spare cores", name, actual, test.expected)
+		expected := Usage{UsedCores: 1, SpareCores: test.spareCores, DeniedCores: test.deniedCores}
+		if actual, _ := computeUsage(start, end, test.limitCores); actual != expected {
+			t.Errorf("%s: the usage is %+v, expected %+v", name, actual, expected)
 		}
 	}
 }

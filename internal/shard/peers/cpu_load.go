@@ -33,7 +33,9 @@ type cpuLoad struct {
 func (l cpuLoad) getCapacity() float64 { return l.UsedCores + l.SpareCores }
 
 func (l cpuLoad) isShort() bool {
-	return l.wait >= longWait || l.wait >= shortWait && l.SpareCores <= minSpareShare*l.getCapacity()
+	// Among many cores, some thread soon runs the monitor's timer although most others wait.
+	isWaiting := l.wait >= shortWait || l.DeniedCores > l.UsedCores
+	return l.wait >= longWait || isWaiting && l.SpareCores <= minSpareShare*l.getCapacity()
 }
 
 func decodeLoad(encoded *wire.CpuLoad) cpuLoad {
@@ -72,7 +74,7 @@ func (s *loadSampler) recordTick(now time.Time, nextDelay time.Duration) {
 
 func (s *loadSampler) isSampleDue() bool { return s.dueCount >= int(loadInterval/heartbeatInterval) }
 
-// finishSample returns the open sample, and adds it to the mean.
+// finishSample returns the open sample, and adds it to the mean, which has no DeniedCores.
 func (s *loadSampler) finishSample(now time.Time, usage cpumeter.Usage) cpuLoad {
 	sample := cpuLoad{Usage: usage, wait: min(s.waitSum/time.Duration(s.dueCount), maxSampleWait)}
 	// The cores of a stopped process are idle, but of no use to it.

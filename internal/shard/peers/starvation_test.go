@@ -124,15 +124,16 @@ func TestNodeIsStarvedOnlyIfItsPeersHaveRoom(t *testing.T) {
 		own, first, second cpuLoad
 		expected           bool
 	}{
-		"healthy peers":                   {starvedLoad, healthyLoad, healthyLoad, true},
-		"the busiest node":                {saturatedLoad, newLoad(1, 7, 0), newLoad(1, 7, 0), false},
-		"a small node that keeps up":      {newLoad(1, 1, time.Millisecond), healthyLoad, healthyLoad, false},
-		"saturated peers":                 {starvedLoad, saturatedLoad, saturatedLoad, false},
-		"nearly saturated peers":          {starvedLoad, newLoad(7.7, 0.3, 0), newLoad(7.7, 0.3, 0), false},
-		"starved peers":                   {starvedLoad, starvedLoad, starvedLoad, false},
-		"one peer with room for both":     {starvedLoad, starvedLoad, healthyLoad, true},
-		"one peer with room for one":      {starvedLoad, starvedLoad, newLoad(6.5, 1.5, 0), false},
-		"peers that do not report a load": {starvedLoad, decodeLoad(nil), decodeLoad(nil), false},
+		"healthy peers":                       {starvedLoad, healthyLoad, healthyLoad, true},
+		"timely ticks beside waiting threads": {cpuLoad{Usage: cpumeter.Usage{UsedCores: 2, DeniedCores: 6}}, healthyLoad, healthyLoad, true},
+		"the busiest node":                    {saturatedLoad, newLoad(1, 7, 0), newLoad(1, 7, 0), false},
+		"a small node that keeps up":          {newLoad(1, 1, time.Millisecond), healthyLoad, healthyLoad, false},
+		"saturated peers":                     {starvedLoad, saturatedLoad, saturatedLoad, false},
+		"nearly saturated peers":              {starvedLoad, newLoad(7.7, 0.3, 0), newLoad(7.7, 0.3, 0), false},
+		"starved peers":                       {starvedLoad, starvedLoad, starvedLoad, false},
+		"one peer with room for both":         {starvedLoad, starvedLoad, healthyLoad, true},
+		"one peer with room for one":          {starvedLoad, starvedLoad, newLoad(6.5, 1.5, 0), false},
+		"peers that do not report a load":     {starvedLoad, decodeLoad(nil), decodeLoad(nil), false},
 	} {
 		var s starvation
 		s.observeFor(time.Second, test.own, test.first, test.second)
