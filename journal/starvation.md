@@ -48,7 +48,7 @@ The old rule for latencies remains, for disks and links. It now leaves out six t
 
 ## Results
 
-The rise is that of the worst second's p99 over 470 ms. Each row is one run. The first six alternate, at 24,000 payments a second with 16 s of busy loops; "before" is 46f99182, and "after" also has the other changes of that day, such as the new shedding.
+The figures are the p99 of single seconds. Each row is one run. These six alternate, at 24,000 payments a second with 16 s of busy loops; "before" is 46f99182, and "after" also has the other changes of that day, such as the new shedding.
 
 | Run | Worst second, ms | From 3 s after the start, ms | Leader changes during the fault | Failed reads |
 | --- | --- | --- | --- | --- |
@@ -56,7 +56,8 @@ The rise is that of the worst second's p99 over 470 ms. Each row is one run. The
 | After | 741 | 466 to 595 | 8 | 0 |
 | Before | 3,916 | 1,360 to 3,916 | 0 | 242,143 |
 | After | **1,084** | 484 to 606 | 8 | 2,282 |
-THIRDPAIR
+| Before | 2,062 | 607 to 2,062 | 0 | 231,180 |
+| After | 765 | 474 to 610 | 8 | 8,236 |
 
 At 27,000 payments a second the two healthy nodes used 1.2 to 1.6 of their 2 cores. The first four rows and that of all nodes have the old shedding, so they show this change by itself:
 
@@ -73,6 +74,8 @@ At 27,000 payments a second the two healthy nodes used 1.2 to 1.6 of their 2 cor
 
 **At the brief's size on separate machines** (3 nodes of 8 cores, 64 shards, 40 million accounts, 60,000 payments and 120,000 reads a second, computed proofs), node-2 shared its cores with 32 busy loops, in one run. It was starved after 0.6 s, and its 21 shards
 had moved 0.33 s later. The p99 of a second was 640 ms before, **at most 845**, and from 3 s on 659 to 764 while the loops ran. No payment or read failed. The shards returned once, over 9 s. An independent client saw at most 762 ms. Release 5 had 3.3 to 8.5 s.
+The balance reads' p99 rose from 40 to 205 ms. The slow ones were on the two other nodes, which served 29,000 of over 100 ms against node-2's 800. Their hosts withheld up to 29 and 42% of their time meanwhile, and neither counted as starved.
+For 8 s each also used about 0.5 cores more and grew by 0.6 to 0.8 GB, probably for new standbys.
 
 With a twentieth of its time the node's replicas fell behind. The largest node then had 1,213 MiB against 1,150 to 1,180 in the other runs, and it led again seconds after the fault.
 In the simulation, with one shared core for each node, 6 of 6 seeds keep their shards without the decision, and 15 of 15 move each once and back once with it.
