@@ -9,7 +9,8 @@
 // # When the replicas vote
 //
 // They vote at once if the leader's address refuses connections. They vote after 125 ms to 1 s if it is silent, once
-// package peers no longer takes that for a stall, and after 1 s if its shard's loop is stuck.
+// package peers no longer takes that for a stall, and after 1 s if its shard's loop is stuck. After a restart of all
+// replicas, the others leave the claim to a more preferred one that still opens its store, for up to 3 s.
 //
 // # When a leader hands over
 //

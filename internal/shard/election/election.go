@@ -21,6 +21,8 @@ const (
 	rankTicks = 3
 	// firstEpochRankTicks replaces rankTicks in a new cluster, whose nodes start at different times.
 	firstEpochRankTicks = 50
+	// openingTicks is how long after its start a replica leaves a shard to a more preferred one that still opens its store.
+	openingTicks = 30
 	// claimRetryTicks is the wait before a claim is repeated.
 	claimRetryTicks = 3
 	// On slow machines, graceSteps of Input.StepDelay replace graceTicks, and claimSteps the waits between claims.
@@ -73,6 +75,8 @@ type Election struct {
 	leader    string
 	epochTick int
 	isStarted bool
+	// hasSeenLeader is set once any epoch has had a working leader since this replica's start.
+	hasSeenLeader bool
 	// backoffShift grows with each epoch that ends within stableTicks.
 	backoffShift int
 	// A majority has voted against the leader since majorityTick, if hasMajority is set.
@@ -98,6 +102,7 @@ func (e *Election) Step(input *Input) Decision {
 		e.enterEpoch(input)
 	}
 	decision := Decision{TrustedEpoch: findTrustedEpoch(input)}
+	e.hasSeenLeader = e.hasSeenLeader || decision.TrustedEpoch > 0
 	if input.Own.Status.GetLeading() {
 		decision.Successor, decision.IsStalled = e.findSuccessor(input), input.UnreplicatedTicks >= input.getStallTicks()
 		if decision.Successor == "" && input.IsStopping {
@@ -110,6 +115,10 @@ func (e *Election) Step(input *Input) Decision {
 	decision.IsFirstCandidate, decision.IsSuccessor = rank == 0 || computeRank(input, false) == 0, findNamedSuccessor(input) == input.Own.Name
 	supporters := listSupporters(input)
 	if rank < 0 || decision.TrustedEpoch >= max(e.epoch, 1) || e.isInGracePeriod(input) || 1+len(supporters) < chain.ComputeMajority(len(input.Voters)) {
+		e.hasMajority = false
+		return decision
+	}
+	if e.awaitsOpeningVoter(input) {
 		e.hasMajority = false
 		return decision
 	}
@@ -126,6 +135,18 @@ func (e *Election) Step(input *Input) Decision {
 		decision.ShouldClaim, decision.Supporters, e.nextClaimTick = true, supporters, retryTick
 	}
 	return decision
+}
+
+// awaitsOpeningVoter reports whether all replicas have just restarted, and a more preferred one will soon be eligible. The node that
+// opens its stores first would otherwise lead most shards while callers resend their backlog. See journal/end-of-an-outage.md.
+func (e *Election) awaitsOpeningVoter(input *Input) bool {
+	if e.hasSeenLeader || e.epoch == 0 || e.ticks >= openingTicks {
+		return false
+	}
+	return slices.ContainsFunc(input.Voters[:input.findVoter(input.Own.Name)], func(voter peers.Member) bool {
+		isRunning := voter.IsConnected || voter.IsRecent && voter.Status == nil
+		return isRunning && !voter.Status.GetEligible() && !voter.Status.GetAvoidsLeading() && voter.Status.GetProblem() == ""
+	})
 }
 
 func (e *Election) enterEpoch(input *Input) {
