@@ -38,6 +38,20 @@ The first version probed for every forward of a stream, and I had guessed that o
 
 `WAIT_ACCEPTED` and a quiet stream still probe at once. Their cost under load was not measured.
 
+**Later: a probe every 8 ms, to one follower.** The first call of each interval takes the probe along, so it needs no timer, and all routers use the same intervals. It goes only to the followers that were the fastest
+at the last tick, which on three nodes is mostly the router's own. A tick with withheld receipts still asks all, so a silent follower costs one tick. What counts as confirmed has not changed.
+Three nodes on 10 cores of a busy machine, with provers that slept and windows of 5 s. Each cell has the accepted p50 and the nodes' cores in each run.
+
+| Probes | 20,000/s on 8 shards | 60,000/s on 64 shards |
+| --- | --- | --- |
+| In each tick, to all | 15 ms; 1.68, 1.76, 1.82, 1.53, 1.69 | 17 to 19 ms; 3.53, 3.39, 3.36, 3.46, 3.60 |
+| Every 8 ms, to all | 4.9 ms; 2.12, 2.08 | 6.1 to 6.3 ms; 4.13, 3.86 |
+| Every 4 ms, to all | 3.0 to 3.2 ms; 2.21, 2.13 | 3.8 to 4.1 ms; 4.47, 4.28 |
+| **Every 8 ms, to the fastest** | 4.9 ms; 1.86, 1.75, 1.84 | 6.0 to 7.3 ms; 3.50, 3.99, 3.93 |
+
+That is about 0.1 cores on each node while streams ask for pending receipts, whatever their rate. The last 3 ms would need one probe for all shards of a node, answered outside the shards' loops. We did not build that,
+since each replica would have to publish its epoch to another thread before it acknowledges a body.
+
 **A scenario that needed the bug.** `OfferDroppedBlocks` had an isolated leader accept its marker. That leader now keeps the orderers until it has, and still reaches no replica or prover.
 
 **A test that this uncovered.** `TestCopyBetweenRegionsTakesLargerChunks` failed once the probes had changed the schedule. It failed for 14 of 60 seeds before this change, and for 16 after it.

@@ -21,6 +21,10 @@ import (
 //
 // A call that waits for the outcome shows a pending receipt only at its deadline, so it starts this halfway through its timeout.
 
+// probeInterval is the least period of the probes for a busy stream. Its pending receipts wait for half of that on average, and a
+// shorter one costs CPU time. See journal/ended-id-reported-pending.md.
+const probeInterval = 8 * time.Millisecond
+
 // confirmer is the state of a router's confirmations. A sequence is that of a submission, and covers all earlier ones.
 type confirmer struct {
 	// waiting has the submissions with withheld receipts, and finished ones until the next release.
@@ -30,6 +34,10 @@ type confirmer struct {
 	probeTime                      time.Time
 	// answeredSequences has, for each replica, the last probe at which it knew of no later epoch or configuration than the router.
 	answeredSequences map[string]uint64
+	// fastestFollowers were the first to answer the last probe that went to all, which had broadcastSequence. With the leader they are
+	// at most a majority.
+	fastestFollowers  []string
+	broadcastSequence uint64
 
 	// chainStatus is nil, or includes everything that was ordered before the submission with chainSequence arrived.
 	chainStatus   *chain.ShardStatus
@@ -54,8 +62,9 @@ func (r *Router) maybeStartConfirming(current *submission, now time.Time) {
 		return
 	}
 	current.isConfirming = true
-	// Busy streams leave their probes to the ticks. One for each forward would add a third to a node's CPU time.
-	if c := &r.confirmer; current.options.Wait == receipt.WaitAccepted || now.Sub(c.probeTime) >= TickInterval {
+	// A probe for each forward of a stream would add a third to a node's CPU time. All routers have the same intervals, so that their
+	// probes share wakeups and writes.
+	if c := &r.confirmer; current.options.Wait == receipt.WaitAccepted || c.probeTime.Before(now.Truncate(probeInterval)) {
 		c.neededSequence = max(c.neededSequence, current.sequence)
 	}
 	if current.unansweredCount < current.unfinishedCount {
@@ -142,19 +151,33 @@ func (r *Router) listProbedReplicas() []string {
 	return r.config.GetPlacements()[r.Shard].GetReplicas()
 }
 
-// maybeProbeReplicas keeps at most one probe in flight, which batches them under load.
+// maybeProbeReplicas keeps at most one probe in flight, which batches them under load. It asks only as many followers as a majority
+// needs. If one of them is silent, the next tick asks all.
 func (r *Router) maybeProbeReplicas() {
 	c := &r.confirmer
-	if c.neededSequence > c.probedSequence && r.isConfirmedByReplicas(c.probedSequence) {
-		r.probeReplicas()
+	if c.neededSequence <= c.probedSequence || !r.isConfirmedByReplicas(c.probedSequence) {
+		return
+	}
+	replicas := r.listProbedReplicas()
+	isNoFollower := func(name string) bool { return name == r.status.Leader || !slices.Contains(replicas, name) }
+	if len(c.fastestFollowers)+1 < chain.ComputeMajority(len(replicas)) || slices.ContainsFunc(c.fastestFollowers, isNoFollower) {
+		r.broadcastProbe()
+	} else {
+		r.sendProbe(c.fastestFollowers)
 	}
 }
 
-func (r *Router) probeReplicas() {
+func (r *Router) broadcastProbe() {
+	c := &r.confirmer
+	c.fastestFollowers, c.broadcastSequence = c.fastestFollowers[:0], r.submissions.lastSequence
+	r.sendProbe(r.listProbedReplicas())
+}
+
+func (r *Router) sendProbe(replicas []string) {
 	c := &r.confirmer
 	c.probedSequence, c.probeTime = r.submissions.lastSequence, r.Loop.Now()
 	probe := &wire.EpochProbe{Shard: uint32(r.Shard), Incarnation: r.Incarnation, Sequence: c.probedSequence}
-	for _, name := range r.listProbedReplicas() {
+	for _, name := range replicas {
 		if name != r.status.Leader {
 			r.Network.Send(name, probe)
 		}
@@ -166,8 +189,12 @@ func (r *Router) handleProbeReply(from string, message *wire.EpochProbeReply) {
 	if message.GetIncarnation() != r.Incarnation || block.Epoch(message.GetEpoch()) > r.status.Epoch || message.GetConfigVersion() > r.config.GetVersion() {
 		return
 	}
-	answered := r.confirmer.answeredSequences
-	answered[from] = max(answered[from], message.GetSequence())
+	c := &r.confirmer
+	c.answeredSequences[from] = max(c.answeredSequences[from], message.GetSequence())
+	isNeeded := len(c.fastestFollowers)+1 < chain.ComputeMajority(len(r.listProbedReplicas()))
+	if isNeeded && message.GetSequence() == c.broadcastSequence && !slices.Contains(c.fastestFollowers, from) {
+		c.fastestFollowers = append(c.fastestFollowers, from)
+	}
 	r.releaseWaiting(r.updateConfirmedEpoch)
 }
 
@@ -209,6 +236,6 @@ func (r *Router) tickConfirmations(now time.Time) {
 		}
 	}
 	if needsProbe {
-		r.probeReplicas()
+		r.broadcastProbe()
 	}
 }

@@ -26,11 +26,12 @@ func confirmAllReceipts(r *Router) {
 type confirmingRouter struct {
 	*Router
 	forwardRecorder
-	t          *testing.T
-	scheduler  *simulator.Scheduler
-	probes     []*wire.EpochProbe
-	chainReads []func(*chain.View, error)
-	statuses   []receipt.Status
+	t           *testing.T
+	scheduler   *simulator.Scheduler
+	probes      []*wire.EpochProbe
+	probedNames []string
+	chainReads  []func(*chain.View, error)
+	statuses    []receipt.Status
 }
 
 const confirmingTimeout = 4 * time.Second
@@ -49,8 +50,8 @@ func newConfirmingRouter(t *testing.T, clusterVersion uint32, wait receipt.Wait)
 	return c
 }
 
-func (c *confirmingRouter) Send(_ string, message proto.Message) {
-	c.probes = append(c.probes, message.(*wire.EpochProbe))
+func (c *confirmingRouter) Send(to string, message proto.Message) {
+	c.probes, c.probedNames = append(c.probes, message.(*wire.EpochProbe)), append(c.probedNames, to)
 }
 
 func (c *confirmingRouter) submitTransfer(wait receipt.Wait) {
@@ -183,7 +184,7 @@ func TestWithheldReceiptThatIsDroppedIsResent(t *testing.T) {
 	}
 }
 
-func TestBusyStreamSendsOneProbeInEachTick(t *testing.T) {
+func TestBurstOfAStreamSharesOneProbeAtTheNextTick(t *testing.T) {
 	const callCount, followerCount = 10, 2
 	c := newConfirmingRouter(t, version.V6, receipt.WaitOutcome)
 	for range callCount - 1 {
@@ -197,5 +198,30 @@ func TestBusyStreamSendsOneProbeInEachTick(t *testing.T) {
 	c.answerProbe(&wire.EpochProbeReply{Epoch: 1})
 	if len(c.statuses) != callCount || len(c.probes) != 2*followerCount {
 		t.Errorf("%d calls have a receipt after %d probes, expected %d after %d", len(c.statuses), len(c.probes), callCount, 2*followerCount)
+	}
+}
+
+func TestBusyStreamProbesTheFastestFollowerBetweenTicks(t *testing.T) {
+	c := newConfirmingRouter(t, version.V6, receipt.WaitOutcome)
+	c.acceptInBlock6(6)
+	c.answerProbe(&wire.EpochProbeReply{Epoch: 1})
+	c.probedNames = nil
+	c.scheduler.RunFor(probeInterval)
+	c.submitTransfer(receipt.WaitOutcome)
+	c.acceptInBlock6(6)
+	if expected := []string{"node-2"}; !slices.Equal(c.probedNames, expected) {
+		t.Fatalf("the probes before a tick went to %v, expected %v", c.probedNames, expected)
+	}
+
+	// node-2 stays silent.
+	c.runFor(TickInterval)
+	c.requireStatuses(receipt.StatusAccepted)
+	probe := c.probes[len(c.probes)-1]
+	c.HandleReply("node-3", &wire.EpochProbeReply{Incarnation: probe.GetIncarnation(), Sequence: probe.GetSequence(), Epoch: 1})
+	c.requireStatuses(receipt.StatusAccepted, receipt.StatusAccepted)
+	c.scheduler.RunFor(probeInterval)
+	c.submitTransfer(receipt.WaitOutcome)
+	if expected := []string{"node-2", "node-2", "node-3", "node-3"}; !slices.Equal(c.probedNames, expected) {
+		t.Errorf("the probes went to %v, expected %v", c.probedNames, expected)
 	}
 }
