@@ -34,3 +34,20 @@ func TestLargestBatchOfSplitsFitsASmallNodeOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+// docs/admission.md states these numbers. They are the peak on two of three nodes, with 3 s proofs and the fewest provers.
+func TestBudgetOfSixGiBHoldsSevenSecondsOfSinglePayments(t *testing.T) {
+	const callCount, headerBytes = 7 * 30_000, 600
+	controller := NewController(t.Context(), 6<<30/4, promauto.With(nil))
+	for index := range callCount {
+		ctx, call := controller.NewCall(t.Context())
+		if err := call.AdmitInline(Token{Name: "a"}, ClassPayment, headerBytes); err != nil {
+			t.Fatalf("payment %d of %d is refused: %v", index, callCount, err)
+		}
+		AdjustOpenOperations(ctx, 1)
+	}
+	_, read := controller.NewCall(t.Context())
+	if err := read.AdmitInline(Token{Name: "a"}, ClassLookup, headerBytes); err != nil {
+		t.Errorf("a read beside %d payments is refused: %v", callCount, err)
+	}
+}
