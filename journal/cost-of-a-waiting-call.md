@@ -8,7 +8,7 @@ barriers 5%. A call that waits does nothing, so a payment should cost the same C
 ## Method
 
 Three nodes with `GOMAXPROCS=8`, five orderers and two generators shared 10 cores of a busy virtual machine. 64 shards, 16 million accounts, TLS, single JSON payments without reads, and **provers that slept**, with one worker for each shard.
-Cores are those of the three nodes together. Shares are from one node's profile of 20 to 24 s.
+`scripts/benchmark slow-proofs` is a smaller form with real proofs. Cores are those of the three nodes together. Shares are from one node's profile of 20 to 24 s.
 
 ## Where the time went
 
@@ -58,4 +58,29 @@ since a submission that still awaits an ordered block would hold back its droppe
 
 The rest is the burst itself: its commits, answers and callers saturate the 10 cores for a moment.
 
-**Tests.** The router's `watch_test.go` and `receipt_queue_test.go`, the server's `deadlines_test.go` and `call_buffers_test.go`, and `TestGCHeadroomOfANodeGrowsWithItsMarkedHeapWithinTheBudget`.
+## At the brief's size
+
+An idle machine of 32 cores, with 40 million accounts, 64 shards, three nodes with `GOMAXPROCS=8`, TLS, 60,000 single JSON payments and 120,000 reads a second, and 128 workers that slept 3 s for each proof of 7 blocks. The callers
+resent refusals. node-2 was killed after 14 of 32 measured seconds. Three alternating runs, with no refused payment and no wrong answer. The right column also has the new shedder and the pacing of proof jobs, which explain its
+refusals and its final p99. The CPU time is mostly this entry's.
+
+| | a0d667e3 | Now |
+| --- | --- | --- |
+| Cores of three nodes | 9.68, 9.60, 9.04 | 8.26, 8.01, 8.07 |
+| Cores of the two survivors | 8.46, 8.33, 8.23 | 6.73, 6.75, 6.52 |
+| Balance p99, with the failure, ms | 616, 704, 458 | 126, 135, 218 |
+| Refused attempts of reads | 243,000, 306,000, 134,000 | None |
+| Final p99, ms | 5,607, 5,894, 5,718 | 4,887, 4,915, 4,858 |
+| A survivor's anonymous memory, GiB | 3.9, 4.2, 4.0 | 4.9, 4.8, 4.5 |
+
+**The loss of a node** made its callers resend about 70,000 open payments at once. None was refused, and the p99 rose from 4.8 to about 5.9 s for one or two seconds. The routers of the survivors resend nothing that is in an adopted block, and the
+dropped rest in the order of arrival. On 10 saturated cores it was worse: the client's probe of a healthy node came late, it closed that node's connections too, and 80,000 lost calls caused 359,000 resends.
+
+**Admission** counts 5 KiB for a payment, so two nodes need a budget of 6 GiB each for waits of 7 s. The estimate stays: it also covers a request of 1 KiB and its response.
+
+## What is left
+
+Two nodes carry the peak on 3.4 of their 8 cores each, or 37 µs for a call with the ledger's work and all fixed costs. The profile is flat. In one of a node on separate machines, system calls had 11%, allocation 8 to 13% and locks 3.5%, and no function of ours had
+over 1.5%. Allocation is at its upper value while the heap grows into pages that it has never touched, and the larger headroom makes that last longer after a step in load.
+
+**Tests.** The router's `watch_test.go` and `receipt_queue_test.go`, the server's `deadlines_test.go` and `call_buffers_test.go`, `TestBudgetOfSixGiBHoldsSevenSecondsOfSinglePayments` and `TestGCHeadroomOfANodeGrowsWithItsMarkedHeapWithinTheBudget`.

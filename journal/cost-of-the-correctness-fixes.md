@@ -20,7 +20,7 @@ No run refused a payment or gave a wrong answer. The runs show no difference, an
 
 | Path | Before | After |
 | --- | --- | --- |
-| A pending receipt on a busy stream, p50 | 2 ms | 18 ms |
+| A pending receipt on a busy stream, p50 | 2 ms | 18 ms, and [later 5 to 7](ended-id-reported-pending.md) |
 | A pending receipt of a payment to an account with an incoming limit, p50 | 2.2 ms | 4.1 ms |
 | 1,100 transfers that alternate 20 payments and one group of their payer | 1.2 s | [34 s](groups-expire-behind-their-batch.md) |
 
