@@ -73,6 +73,16 @@ refusals and its final p99. The CPU time is mostly this entry's.
 | Final p99, ms | 5,607, 5,894, 5,718 | 4,887, 4,915, 4,858 |
 | A survivor's anonymous memory, GiB | 3.9, 4.2, 4.0 | 4.9, 4.8, 4.5 |
 
+The same load without a failure, on one later build at both proof times, alternately:
+
+| | 0.2 s proofs | 3 s proofs |
+| --- | --- | --- |
+| Cores of three nodes | 8.22, 7.60, 7.46 | 8.95, 7.76, 7.48 |
+| Balance p99, ms | 19, 17, 16 | 99, 24, 31 |
+| A node's anonymous memory, GiB | 2.6 | 3.2 to 3.4 |
+
+So the CPU time is 0 to 9% higher, and the median within the other's range. That flatters the slow proofs a little, since they are a sixth as many.
+
 **The loss of a node** made its callers resend about 70,000 open payments at once. None was refused, and the p99 rose from 4.8 to about 5.9 s for one or two seconds. The routers of the survivors resend nothing that is in an adopted block, and the
 dropped rest in the order of arrival. On 10 saturated cores it was worse: the client's probe of a healthy node came late, it closed that node's connections too, and 80,000 lost calls caused 359,000 resends.
 
