@@ -39,7 +39,40 @@ among equal orderers that stall every other second. An orderer reports its worst
 A first version also required 200 ticks of leadership, which a stalled leader took 9 to 18 s to count. It remembered only the stall for which it had handed over, and failed
 `TestOrderersKeepALeaderIfEveryLeaderStalls`, where the earlier leaders were deposed instead.
 
+## At the full rate
+
+60,000 single JSON payments and 120,000 single reads a second on 64 shards, 40 million accounts and TLS, on a quiet machine with 32 cores, with the sleeping provers and the delayed messages above. Nodes had `GOMAXPROCS=8`. Each cell has the balance p99
+at the callers in ms, for three alternating runs of 5 s after a warm-up. **The right column also includes the new shedder, which ended the failures, and at 3 s the cheaper waiting calls, which gained most there.**
+
+| Case | a0d667e3 | Its failed reads | Now, with no failed read |
+| --- | --- | --- | --- |
+| Quiet | 42, 23, 22 | 0 | 22, 21, 21 |
+| Two slow followers | 93, 100, 86 | 0, 0, 2,834 | 23, 22, 23 |
+| A slow ordering leader, from the fifth second of its fault | 113, 101, 133 | 26,976, 0, 5,794 | 27, 21, 26 |
+| The 5 s from a node's kill | 57, 72, 53 | 0 | 54, 79, 52 |
+| 3 s proofs | 688, 368, 406 | 84,594, 8,525, 22,458 | 115, 128, 112 |
+| 3 s proofs, and every lookup needs the leader | 383, 233, 459 | 16,193, 946, 8,936 | 111, 56, 80 |
+| 3 s proofs, and a node is down | 203, 378, 445 | 24,823, 34,292, 62,105 | 47, 39, 193 |
+
+For the lookups that need the leader, the generator asked for unused IDs, which take the path of a pending transfer. Such a lookup took 8 ms instead of 0.8 behind the batch, because the leader confirms its epoch, and cost the nodes 9 to 15 µs more.
+
+**CPU time was not the problem.** In one run on 22 shared cores, 120,000 reads added 1.9 cores to the nodes, or 16 µs each. The reader's loop had 5% of a node's CPU time, and the API's loops 45%. So no faster path to a local replica was built.
+
+**Shorter waits for a batch were measured, and not kept.** The goal of 30 ms holds without them, and a cluster that has lost a node needs the cores more.
+
+| Three runs | Balance p99 | Receipt p99 | Cores of nodes and orderers |
+| --- | --- | --- | --- |
+| Batches every 6 ms, as now | 20.7 to 21.7 | 14.3 to 14.8 | 9.4 to 10.0 |
+| Every 3 ms | 18.0 to 18.3 | 11.7 to 11.9 | 10.0 to 10.2 |
+| And the API's loops every 1 ms instead of 2 | 16.8 to 17.1 | 10.3 to 10.4 | 10.3 to 10.8 |
+
+**An earlier hedge in the router was not built.** With six nodes, the slow one delayed its neighbour's reads by up to 161 ms for 0.7 s. It then counted as starved, and the routers left it.
+
 ## What remains
+
+**With 3 s proofs the p99 is 40 to 190 ms.** It was 21 to 85 in the node that was read, where most long waits fell into the collector's marking of the open calls and delayed every stage alike. The generator was up to 32 ms late too.
+
+**On separate machines the p99 was 40 ms,** and 23 in the node, with a round trip of 3 ms. While one node was starved it was 205. That node had lost its callers: the tail was on the two others, whose hosts then withheld 20 to 40% of their time.
 
 **A stall of the leader delays every read, for its whole length,** until the handover, and always if all orderers stall alike. A majority of followers could confirm their last log index without the leader. But the read must then wait until that index is committed,
 and at 256 blocks a second an entry is nearly always in flight. Only a lease avoids that, and then clocks would decide safety.
