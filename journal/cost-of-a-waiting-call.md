@@ -93,4 +93,10 @@ dropped rest in the order of arrival. On 10 saturated cores it was worse: the cl
 Two nodes carry the peak on 3.4 of their 8 cores each, or 37 µs for a call with the ledger's work and all fixed costs. The profile is flat. In one of a node on separate machines, system calls had 11%, allocation 8 to 13% and locks 3.5%, and no function of ours had
 over 1.5%. Allocation is at its upper value while the heap grows into pages that it has never touched, and the larger headroom makes that last longer after a step in load.
 
+**Reads are still slow while the collector marks the open calls.** A probable cause is in the runtime: its idle mark workers take every free processor, and yield for a runnable goroutine or a ready socket, but not for a timer (`pollWork`). A read passes three
+timers, two in the server's pacing and one for its batch. In a small program on 8 processors that collected 1.5 million objects again and again, a sleep of 2 ms took up to 13 and 16 ms in two runs, and a wait for a `timerfd` up to 2 and 3 ms.
+So the next thing to try is a `timerfd` for the server's pacing and for the event loops. It was not tried in a node, where it would add two system calls to each wait.
+
+**A batch that alternates payments and groups of one payer** [still takes 34 s](groups-expire-behind-their-batch.md). The node cannot know which payment will overspend, so every faster rule there lets a funded group expire.
+
 **Tests.** The router's `watch_test.go` and `receipt_queue_test.go`, the server's `deadlines_test.go` and `call_buffers_test.go`, `TestBudgetOfSixGiBHoldsSevenSecondsOfSinglePayments` and `TestGCHeadroomOfANodeGrowsWithItsMarkedHeapWithinTheBudget`.
