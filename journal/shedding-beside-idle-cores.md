@@ -22,7 +22,7 @@ time never does. The time between a short and a long observation counts for neit
 
 Each server loop has one, with a target of 10 ms, since one loop can saturate alone. The run queue has one, which follows the probes and not the histogram.
 
-**It lasts while the process uses 80% of its cores.** The first version had only the detectors. Refusals shorten the queue, which earned the next 750 ms of tolerance, so the delay of a real overload swung between 0 and 300 ms or more.
+**It lasts while the process uses 80% of its cores,** [counting the calls that it refuses](payments-beside-a-flood-of-resends.md). The first version had only the detectors. Refusals shorten the queue, which earned the next 750 ms of tolerance, so the delay of a real overload swung between 0 and 300 ms or more.
 
 | Option | Why not |
 | --- | --- |
@@ -33,15 +33,15 @@ Each server loop has one, with a target of 10 ms, since one loop can saturate al
 
 ## Measurements
 
-One run of 8 s each, on a shared machine, at 16,200 payments and 32,400 reads a second. No answer was wrong.
+Runs of 8 s, on a shared machine, at 16,200 payments and 32,400 reads a second. No answer was wrong.
 
 | Nodes that stop for 30 ms of every 70 | Refused reads | Balance p99 |
 | --- | --- | --- |
-| Before | 881 | 106 ms |
-| After, two runs | 0; 0 | 87; 79 ms |
+| Before | 881; 866 | 106; 102 ms |
+| After | 0; 0; 0 | 87; 79; 64 ms |
 
 The earlier rule refused few here, because 3,000 reads a second for each core are always admitted, and this load is not far above that.
 
-**The cost.** A real overload is refused after a second instead of 250 ms, so its first refusals are later. On a node that gets under 80% of its cores, the delay of a lasting overload swings.
+**The cost.** A real overload is refused after a second instead of 250 ms, so its first refusals are later. On a node that gets well under 80% of its cores, the delay of a slight but lasting overload swings.
 
 **Tests.** `TestDelaysWithoutAStandingQueueRefuseNoRead`, `TestShortWaitsShedNoReadWhileCoresAreOftenIdle`, `TestLoopWithIdleTimeHasNoStandingQueueAfterStalls` and `TestSaturationLastsFromAStandingQueueUntilCoresAreIdle`.

@@ -81,6 +81,7 @@ func (c *Controller) ShouldShed(now time.Time, token Token, class Class, queueDe
 
 // CountShedCalls records that count calls have been refused after ShouldShed.
 func (c *Controller) CountShedCalls(count int) {
+	c.policy.saturation.shedCount.Add(int64(count))
 	c.limitCounts.WithLabelValues(string(CauseCPU)).Add(float64(count))
 }
 

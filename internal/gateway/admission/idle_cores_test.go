@@ -45,18 +45,22 @@ func TestSaturationLastsFromAStandingQueueUntilCoresAreIdle(t *testing.T) {
 		name             string
 		hasStandingQueue bool
 		usageRatio       float64
-		isActive         bool
+		// shedRate is in calls per second, on 4 cores.
+		shedRate float64
+		isActive bool
 	}{
-		{"busy cores that keep up", false, 0.95, false},
-		{"a standing queue", true, 1, true},
-		{"refusals that keep the queue short", false, 0.9, true},
-		{"a quarter of the cores idle", false, 0.75, false},
-		{"a standing queue on a node that is granted little CPU time", true, 0.3, true},
-		{"its end", false, 0.3, false},
+		{"busy cores that keep up", false, 0.95, 0, false},
+		{"a standing queue", true, 1, 0, true},
+		{"refusals that keep the queue short", false, 0.9, 1000, true},
+		{"so many refusals that cores are idle", false, 0.65, 500_000, true},
+		{"a quarter of the cores idle, and few refusals", false, 0.75, 5000, false},
+		{"a standing queue on a node that is granted little CPU time", true, 0.3, 0, true},
+		{"its end", false, 0.3, 0, false},
 	} {
 		for range 2 * time.Second / measurementInterval {
 			now = now.Add(measurementInterval)
-			s.observeUsage(now, measurementInterval, step.usageRatio)
+			s.shedCount.Add(int64(step.shedRate * measurementInterval.Seconds()))
+			s.observeUsage(now, measurementInterval, time.Duration(4*step.usageRatio*float64(measurementInterval)), 4)
 			if step.hasStandingQueue {
 				s.extend(now)
 			}

@@ -19,6 +19,8 @@ const (
 	severeCoreWait = 20 * time.Millisecond
 	// A wait in the socket above backlogDelay is a backlog once it has lasted for backlogTime, or within graceTime of another.
 	backlogDelay, backlogTime = 250 * time.Millisecond, time.Second
+	// While any of a token's calls wait above lateCallDelay in their socket, all its reads count as that late.
+	lateCallDelay = 50 * time.Millisecond
 	// guaranteedOperationRate is per core and second. That many single payments take about a quarter of the core.
 	guaranteedOperationRate = 12_000
 )

@@ -142,6 +142,22 @@ func TestShortBacklogsDuringAFloodOfReadsRefuseNoPayment(t *testing.T) {
 	}
 }
 
+func TestLatePaymentsShedOnlyTheirTokensReadsOnOtherConnections(t *testing.T) {
+	p, shedCounts := newIdlePolicy(), map[string]int{}
+	for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed += 20 * time.Microsecond {
+		now := testStart.Add(elapsed)
+		p.ShouldShed(now, Token{Name: "late"}, ClassPayment, 100*time.Millisecond)
+		for _, name := range []string{"late", "other"} {
+			if p.ShouldShed(now, Token{Name: name}, ClassLookup, 0) {
+				shedCounts[name]++
+			}
+		}
+	}
+	if shedCounts["late"] < 40_000 || shedCounts["other"] > 0 {
+		t.Errorf("the shed reads are %v of 100,000 each, expected about half of the late token's and none of the other's", shedCounts)
+	}
+}
+
 // A saturated loop sees the time once in each pass over its sockets.
 func TestPassesLongerThanTheGapAreOneOverload(t *testing.T) {
 	const passDuration = 3 * maxExcessGap

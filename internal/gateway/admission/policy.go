@@ -77,8 +77,11 @@ type account struct {
 	bucketsByRate           map[uint64]*rateBuckets
 	waste                   bucket
 	readLoad, operationLoad recentRate
-	surge                   tokenSurge
-	slots                   tokenSlots
+	// timelyReadTime is that of the token's last read that was within its targets during an excess. lateCallTime is that of its
+	// last call above lateCallDelay that soon followed one, and so came on another connection.
+	timelyReadTime, lateCallTime time.Time
+	surge                        tokenSurge
+	slots                        tokenSlots
 	// largeRequestCount is the number of large submissions between their first bytes and their admission.
 	largeRequestCount atomic.Int64
 }
@@ -161,10 +164,23 @@ func (p *Policy) ObserveCancellations(now time.Time, queueDelay time.Duration) {
 // ShouldShed reports whether to refuse a new call, which has waited for queueDelay, before its request is read.
 func (p *Policy) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
 	current := p.measureDelays(now, class, queueDelay)
+	if current.queue > lateCallDelay {
+		p.recordLateCall(now, token)
+	}
 	if class.isSheddableRead() {
 		return p.shouldShedRead(now, token, current)
 	}
 	return class == ClassPayment && operationLimits.isExceeded(current) && p.shouldShedSubmission(now, token, current)
+}
+
+func (p *Policy) recordLateCall(now time.Time, token Token) {
+	caller := p.getAccount(token.Name)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(caller.timelyReadTime) < maxExcessGap && now.After(caller.lateCallTime) {
+		caller.lateCallTime = now
+	}
+	p.hasReadExcess.Store(true)
 }
 
 // measureDelays returns the delays for a call of class. Reads also yield to the window of operations.
@@ -186,9 +202,17 @@ func (p *Policy) shouldShedRead(now time.Time, token Token, current delays) bool
 	if !readLimits.isExceeded(current) && !p.hasReadExcess.Load() {
 		return false
 	}
-	load := &p.getAccount(token.Name).readLoad
+	reader := p.getAccount(token.Name)
+	load := &reader.readLoad
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if !readLimits.isExceeded(current) {
+		reader.timelyReadTime = now
+	}
+	// The token's reads on its other connections take the time that the late one lacks.
+	if now.Sub(reader.lateCallTime) < maxExcessGap {
+		current.queue = max(current.queue, lateCallDelay)
+	}
 	isOverloaded := p.readShedder.observeDelays(now, current)
 	// While operations are refused, reads are too, whatever their own delay.
 	if now.Sub(p.operationShedTime) < loadWindow {

@@ -52,8 +52,7 @@ func (m *waitMeter) runProbes(ctx context.Context) {
 		if time.Since(measuredAt) >= measurementInterval {
 			m.wait.Store(int64(m.measureWait()))
 			now, cpuTime := time.Now(), readCPUTime()
-			interval := now.Sub(measuredAt)
-			m.saturation.observeUsage(now, interval, float64(cpuTime-previousCPUTime)/float64(interval)/float64(runtime.GOMAXPROCS(0)))
+			m.saturation.observeUsage(now, now.Sub(measuredAt), cpuTime-previousCPUTime, runtime.GOMAXPROCS(0))
 			measuredAt, previousCPUTime = now, cpuTime
 		}
 	}
