@@ -43,3 +43,13 @@ The cores are 90 to 98% busy from the first receipt until the last resent read, 
 - The first second serves reads too, since [a queue must stand](shedding-beside-idle-cores.md) before any is refused.
 - The backlog is uneven. One node had worked off its payments after 1.5 s, and another after 3.4 s. Callers probably send theirs to the first node that answers.
 - The 0.9 s between the orderers' election and the nodes' first state lengthen the outage, and were not traced.
+
+At the whole peak, on nodes of 4 cores with 24 shards and 8 million accounts, one run with [the later changes of the shedder](payments-beside-a-flood-of-resends.md) **was normal after 11 s**. Every shard had one new epoch, and 63,642 payments were refused at least once.
+
+| Seconds after the first receipt | Final a second | A node's cores in use, of 4 | What the nodes did |
+| --- | --- | --- | --- |
+| 0 to 1 | 101,000 | 3.9 | They served reads too |
+| 1 to 5 | 126,000 to 240,000 | 3.4 to 3.9 | They refused most reads |
+| 5 to 11 | 58,000 to 118,000, at a p99 of up to 3.6 s for new payments | Mostly 2 to 3.4 | They served the resent reads |
+
+In the last row, payments reached the nodes at times at half of their offered rate, while the sockets kept emptying. So they probably waited at the callers, behind 800,000 open reads on the same few connections. That was not confirmed.
