@@ -47,7 +47,7 @@ All refusals went to the callers of the returning region. The others' worst seco
 
 A node now sets `avoid` while its view is stale, and while its replicas catch up after an outage. `/readyz` has only the first condition, since a load balancer has no fallback if all nodes catch up together.
 That still left 151 of 1,258 refusals in the second rig: callers reached a node before it had reached an orderer. Setting `avoid` on every stale node would send all callers to the first node after an outage of the orderers.
-So the SDK itself avoids a returning node whose height is over a second behind the others'.
+So the SDK itself avoids a returning node whose height is over a second behind the others'. Two further runs then had no refusal.
 
 | Third rig, one run each | Refused | Worst second of the return for a's callers, ms |
 | --- | --- | --- |
