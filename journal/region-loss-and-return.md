@@ -77,6 +77,24 @@ go test ./test/faults -run NONE -bench 'Regions/region_a_cut_off_from' -benchtim
   -fault-phase 14s -generator-flags '--interface grpc --whole-calls --batch-interval 2ms --checked-accounts 100000'
 ```
 
+## The whole target with these changes
+
+One run each, with other changes between them, on different hosts. The proofs were quicker in the second, and its cut lasted 25 s instead of 36.
+
+| | 030c117e | After 08af4bd5 | Goal |
+| --- | --- | --- | --- |
+| Proof p50; p99, ms | 405; 543 | 368; 490 | |
+| Final p99 of single calls; of calls of 39, with the faults, ms | 1,332; 2,527 | 1,152; 1,894 | 900; 1,200 |
+| Refused payments | 278,346 | **0** | 0 |
+| Worst second of the loss, for calls of 39, s | 3.6 | **2.9** | 2 |
+| Of the return | 5.0 | 1.7 | 2 |
+| New leaders in b; in c | 0; 24 | 8; 16 | |
+| Jobs that timed out in the first 3 s | 105 | 4 | |
+
+**The loss still misses its goal.** The orderers had a leader 0.15 s after they noticed the cut. The first new shard leaders in b followed 0.17 s later, but those in c only after 0.45 s, all at once. Their claims probably waited in the log behind the
+resent runs, which must all reach c through a window of 4 MiB. A larger window was not tried. The hosts also withheld 30 to 46% from one of the three remaining orderers, all of which each commit then needs, and 20 to 26% from a node in b.
+That node's region had the slowest blocks, and a second peak of 2.3 s came 6 to 8 s after the cut.
+
 ## The steady tail
 
 | Step of a payment, with the ordering leader in a | Least one-way times, ms | Taken |
@@ -90,7 +108,7 @@ go test ./test/faults -run NONE -bench 'Regions/region_a_cut_off_from' -benchtim
 | Answer | None: the caller's node watches the chain | |
 
 The longest path has 110 ms. With the block's 250 ms the floor is 360 ms above the proof, and the first two rigs had a p99 of 405 and 420 above it. **No round trip is wasted, and the goals were not reached.**
-In the whole run, quiet seconds had a p99 of 980 to 1,100 ms in single calls and 1,100 to 1,300 in calls of 39:
+In the run of 030c117e, quiet seconds had a p99 of 980 to 1,100 ms in single calls and 1,100 to 1,300 in calls of 39:
 
 | Phase, ms | p50 | p99 | Floor |
 | --- | --- | --- | --- |
