@@ -20,6 +20,19 @@ const uploaderCaller = "history upload"
 // uploadedShards implements uploader.Shards.
 type uploadedShards struct{ *Node }
 
+// shardLocation is the stores' access to the location. They write only the objects of snapshots, which yield to the blocks.
+type shardLocation struct {
+	*location.Reader
+	node *Node
+}
+
+func (l shardLocation) WriteObject(ctx context.Context, prefix string, data []byte) (string, error) {
+	if err := l.node.uploader.WaitForExportTurn(ctx); err != nil {
+		return "", err
+	}
+	return l.Reader.WriteObject(ctx, prefix, data)
+}
+
 func (n *Node) newUploader() *uploader.Service {
 	options := &n.options
 	return uploader.New(uploader.Options{

@@ -91,7 +91,7 @@ func (h *host) createReplica(snapshot *chain.Snapshot) {
 		DebtLimit:      block.ComputeDebtLimit(options.Genesis.GetSupply(), int(options.Genesis.GetShardCount())),
 		TreeBuildCount: &node.treeBuildCount,
 		CatchUpCount:   &node.catchUpCount,
-		Location:       node.location,
+		Location:       shardLocation{node.location, node},
 		TakeEpoch:      h.takeEpoch, GetCondition: node.getReplicaCondition,
 		Logger: options.Logger, Metrics: node.shardMetrics, Tuning: options.Tuning,
 	}, snapshot)

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,6 +21,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
@@ -33,7 +37,20 @@ var (
 	historyBenchFlags = flag.String("history-bench", "--rate=60000 --duration=60s", "flags of `pollard bench` in the history benchmarks")
 	uploaderKillEvery = flag.Duration("history-kill-every", 0, "kill the uploader at this interval, and restart it 6 s later")
 	usesS3            = flag.Bool("history-s3", false, "use SeaweedFS, slowed to 20 ms and 60 MB/s per request, in place of a directory")
+	s3WriteRate       = flag.Float64("history-s3-write-rate", math.MaxInt32, "the MB/s that all writes share, with -history-s3")
 )
+
+// sharedLinkBody is a request's body that takes its turns on link.
+type sharedLinkBody struct {
+	io.ReadCloser
+	link *rate.Limiter
+}
+
+func (b sharedLinkBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer[:min(len(buffer), b.link.Burst())])
+	time.Sleep(b.link.ReserveN(time.Now(), count).Delay())
+	return count, err
+}
 
 func startHistoryBenchmark(b *testing.B, target string) *harness.Cluster {
 	return harness.Start(b, harness.Options{Arguments: append(strings.Fields(*historyUpFlags), "--history-location", target)})
@@ -54,9 +71,11 @@ func startSlowS3(b *testing.B) string {
 		}
 		return nil
 	}
+	link := rate.NewLimiter(rate.Limit(*s3WriteRate*1e6), 256<<10)
 	delaying := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		time.Sleep(requestDelay)
 		waitForTransfer(request.ContentLength)
+		request.Body = sharedLinkBody{request.Body, link}
 		proxy.ServeHTTP(writer, request)
 	}))
 	b.Cleanup(delaying.Close)

@@ -18,7 +18,8 @@
 // One node uploads all blocks, every second unless the ledger is idle, so the upload does not scale with the nodes. It
 // fetches the blocks of one step while it writes those of the previous one, and sizes the steps to take at most a second. The
 // next node takes over after 1.7 s without a manifest. A snapshot follows after about as many transfers as there are
-// accounts, sooner for a short retention, and at least daily. A read-back follows each snapshot, and at least every 10
+// accounts, sooner for a short retention, and at least daily. A large one is written by four shards at a time, which pause while
+// the upload of blocks lags. A read-back follows each snapshot, and at least every 10
 // minutes. Expiry proceeds in steps of an eighth of the retention, or 10 minutes. Before each step, the location must
 // return the snapshot and everything that expires, with the right hashes.
 //

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -26,6 +29,14 @@ const (
 	// exportTimeout is the silence after which another replica is asked.
 	exportTimeout       = 2 * time.Second
 	maxExportRetryDelay = 30 * time.Second
+
+	// A snapshot is large from this sum of accounts and new weight, which is about 250 MB. If all nodes wrote it at once, they would
+	// leave the blocks little of the location's bandwidth. So maxLargeExports shards run at a time, and pause from an upload lag of pauseLag.
+	largeSnapshotSize = 1 << 24
+	maxLargeExports   = 4
+	pauseLag          = 2500 * time.Millisecond
+	// During a long lag they pause for maxPauseTime of each pausePeriod, since nothing expires without a snapshot.
+	maxPauseTime, pausePeriod = 30 * time.Second, 40 * time.Second
 )
 
 // isSnapshotDue is false until the previous snapshot has been read back, since the next one continues its index tables.
@@ -43,15 +54,18 @@ func (s *session) isSnapshotDue(manifest *location.Manifest) bool {
 	if uint64(manifest.Height) <= previous.GetHeight() {
 		return false
 	}
-	var accountCount uint64
-	for shard := range view.Shards {
-		accountCount += view.Shards[shard].CountAccounts()
-	}
-	weight := manifest.Weight - previous.GetWeight()
+	accountCount, weight := countAccounts(view), manifest.Weight-previous.GetWeight()
 	age := s.getAge(block.Timestamp(max(previous.GetTimestamp(), uint64(s.Origin.Genesis.GetCreatedAt()))))
 	return weight >= max(accountCount, minSnapshotWeight) || manifest.Number-previous.GetManifest() >= maxSnapshotManifests ||
 		age >= maxSnapshotInterval || history.GetRequestedHeight() > previous.GetHeight() ||
 		age >= max(s.getRetention(), minSnapshotInterval) && (weight*earlySnapshotFactor >= accountCount || accountCount < minSnapshotWeight)
+}
+
+func countAccounts(view *chain.View) (count uint64) {
+	for shard := range view.Shards {
+		count += view.Shards[shard].CountAccounts()
+	}
+	return count
 }
 
 // round collects one snapshot. It lives only in the uploader's memory: a successor starts another.
@@ -62,6 +76,9 @@ type round struct {
 	exports        []shardExport
 	remainingCount int
 	err            error
+	isLarge        bool
+	// lagStartTime is when the upload's lag reached pauseLag, or zero.
+	lagStartTime time.Time
 }
 
 // shardExport is the round's state for one shard.
@@ -81,6 +98,7 @@ func (s *session) newRound(writer *location.Writer, previous *wire.HistorySnapsh
 		Height: uint64(view.Height), ChainState: writer.Next.ChainState, Previous: previous.GetName(),
 		Timestamp: uint64(view.Timestamp), Weight: writer.Next.Weight, Manifest: writer.Next.Number,
 	}}
+	r.isLarge = countAccounts(view)+writer.Next.Weight-previous.GetWeight() >= largeSnapshotSize
 	for shard := range view.Shards {
 		base := location.GetShardSnapshot(previous, shard)
 		r.snapshot.Shards = append(r.snapshot.Shards, base)
@@ -93,11 +111,23 @@ func (s *session) newRound(writer *location.Writer, previous *wire.HistorySnapsh
 }
 
 func (r *round) tick() {
-	now := r.Loop.Now()
+	now, openCount := r.Loop.Now(), 0
+	shouldPause := r.updatePause(now)
 	for shard := range r.exports {
 		export := &r.exports[shard]
-		if export.request == nil || now.Before(export.nextSendTime) {
+		if export.request == nil {
 			continue
+		}
+		openCount++
+		if r.isLarge && openCount > maxLargeExports {
+			return
+		}
+		if now.Before(export.nextSendTime) {
+			continue
+		}
+		if export.request.GetShouldPause() != shouldPause {
+			export.request = proto.CloneOf(export.request) // The network may still hold the previous one.
+			export.request.ShouldPause = shouldPause
 		}
 		if export.replica == "" || export.heardTime.Before(export.nextSendTime.Add(-exportTimeout)) {
 			export.replica, export.heardTime = r.chooseReplica(shard, export.attemptCount), now
@@ -106,6 +136,18 @@ func (r *round) tick() {
 		export.nextSendTime = now.Add(exportPollInterval)
 		r.Network.Send(export.replica, export.request)
 	}
+}
+
+// updatePause reports whether the exports should pause.
+func (r *round) updatePause(now time.Time) bool {
+	if !r.isLarge || r.monitor.getLag() < pauseLag {
+		r.lagStartTime = time.Time{}
+		return false
+	}
+	if r.lagStartTime.IsZero() {
+		r.lagStartTime = now
+	}
+	return now.Sub(r.lagStartTime)%pausePeriod < maxPauseTime
 }
 
 // chooseReplica asks the shard's leader last.

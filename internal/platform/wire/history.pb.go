@@ -625,7 +625,9 @@ type ShardSnapshotRequest struct {
 	// The snapshot must include this block.
 	MinNumber uint64 `protobuf:"varint,3,opt,name=min_number,json=minNumber,proto3" json:"min_number,omitempty"`
 	// The verified snapshot whose index tables the new one continues.
-	Previous      *ShardSnapshot `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *ShardSnapshot `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The upload of blocks lags, so the node should write no object of a snapshot for a second. Release 5 ignores this.
+	ShouldPause   bool `protobuf:"varint,5,opt,name=should_pause,json=shouldPause,proto3" json:"should_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *ShardSnapshotRequest) GetPrevious() *ShardSnapshot {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *ShardSnapshotRequest) GetShouldPause() bool {
+	if x != nil {
+		return x.ShouldPause
+	}
+	return false
 }
 
 // ShardSnapshotReply has neither snapshot nor error while the upload is in progress.
@@ -925,13 +934,14 @@ const file_history_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12#\n" +
-	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\x99\x01\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\xbc\x01\n" +
 	"\x14ShardSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
 	"min_number\x18\x03 \x01(\x04R\tminNumber\x127\n" +
-	"\bprevious\x18\x04 \x01(\v2\x1b.pollard.wire.ShardSnapshotR\bprevious\"\x8e\x01\n" +
+	"\bprevious\x18\x04 \x01(\v2\x1b.pollard.wire.ShardSnapshotR\bprevious\x12!\n" +
+	"\fshould_pause\x18\x05 \x01(\bR\vshouldPause\"\x8e\x01\n" +
 	"\x12ShardSnapshotReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x127\n" +
