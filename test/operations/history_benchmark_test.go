@@ -174,6 +174,8 @@ func BenchmarkUploadAndRestore(b *testing.B) {
 	}
 	tasks.Wait()
 	harness.RequireNoError(b, err)
+	fmt.Printf("%.0f final/s for %.0f s, p99 %.0f ms, %d wrong, refusals %v\nupload delay p50 %s, p99 %s, max %s\n", report.FinalPerSecond, report.DurationSeconds,
+		report.FinalP99, report.WrongCount, report.RefusalReasons, getQuantile(delays, 0.5), getQuantile(delays, 0.99), getQuantile(delays, 1))
 	cluster.KillAll(b)
 	harness.RequireNoError(b, os.RemoveAll(filepath.Join(cluster.Directory, "data")))
 
@@ -189,8 +191,6 @@ func BenchmarkUploadAndRestore(b *testing.B) {
 	harness.RunCommand(b, "restore", "--from", target, "--data-dir", directory, "--base-port", "0", "--replaces-generation=0").RequireSuccess(b)
 	restoreTime := time.Since(start)
 	harness.RequireFinal(b, harness.Open(b, directory).NewClient(b), client.Transfer{From: 1, To: 2, Amount: 1})
-	fmt.Printf("%.0f final/s for %.0f s, p99 %.0f ms, %d wrong, refusals %v\nupload delay p50 %s, p99 %s, max %s\n", report.FinalPerSecond, report.DurationSeconds,
-		report.FinalP99, report.WrongCount, report.RefusalReasons, getQuantile(delays, 0.5), getQuantile(delays, 0.99), getQuantile(delays, 1))
 	fmt.Printf("restore of weight %d, %d of it replayed: command %.1f s, first payment %.1f s\n", head.Weight, replayedWeight, restoreTime.Seconds(), time.Since(start).Seconds())
 }
 
