@@ -68,7 +68,32 @@ Both are `go test ./test/operations -run NONE -benchtime 1x -history-s3`, with `
 | `UploadBacklog`, of 400,000 a second for 20 s | A weight of 3,580,000 a second, or 1,830,000 transfers |
 | `UploadAndRestore`, at 150,000 a second for 50 s, with 20 million accounts and a retention of 15 s, so with a snapshot in progress for most of the run | From final to uploaded: p50 1.0 s, worst 2.0 s |
 
-A snapshot shares no queue with the blocks. The replicas write it, one shard at a time on a node of 8 cores, and the uploader adds only one chain state, for which that step waits.
+## A snapshot took the location's link
+
+Those runs suggested that a snapshot cannot delay the blocks, since the two share no queue. **On separate machines, with a billion accounts, the lag rose to 30 s within 80 s.** All 24 nodes wrote the first snapshot's 16 GB at once, into a store
+that took about 200 MB/s, and the chunks got 0 to 40 MB/s. Each step then outlasted the 1.7 s after which other nodes try to take over, and up to seven did. Our slowed store had limited each request, and not their sum.
+
+A snapshot of about 250 MB or more now exports four shards at a time. While the lag is 2.5 s or more, the uploader's requests for them also say `should_pause`, and those nodes start no further object.
+A pause ends a second after the last such request, and after 30 s of every 40, so that a lasting lag does not stop snapshots and with them the expiry. Release 5 ignores the field, and a small snapshot runs as before.
+
+`-history-s3-write-rate 14` gives all writes one link of 14 MB/s. These runs of `UploadAndRestore` had 8 nodes on 10 or 12 cores, 17 million accounts on 32 shards, a retention of 5 s, proofs of 100 iterations, and 100,000 transfers a second for 55 s, or 5 MB/s of blocks.
+
+| From final to uploaded | p50 | Worst |
+| --- | --- | --- |
+| All shards at once, one run | 23.9 s | 46.6 s, and still 29 s at the end |
+| Four, with pauses, two runs | 2.9 and 2.7 s | 10.3 and 6.4 s |
+
+That link is harsher than the real one: the four objects in flight take 2.4 s of it, against 0.3 s. The run with 10.3 s had that peak at the snapshot's start, and stayed below 4 s from about its 20th second. The limit and the pause were not measured apart, and neither ran at full size.
+In two earlier runs, one of each kind, the final restore failed, and its message was not kept. A restore refuses after a lag of 5 s has been noted above the location's height, which would explain both.
+
+The cost is a slower snapshot: an estimated 9 minutes for a billion accounts at the peak, which is about their interval there. A restore replays from the snapshot's start, and a takeover starts it again.
+
+| Option | Why not |
+| --- | --- |
+| Only the limit of four | Four connections can still fill a store's link |
+| Only the pause | The 24 objects in flight are 400 MB, which take 2 s |
+| A limit that adapts | It reacts only after a shard's export, which takes tens of seconds |
+| Each node pauses by its own view of the lag | Most nodes read the manifest every 2 s, so their view is normally above the threshold for half of the time |
 
 ## Options that were not built
 
@@ -83,6 +108,7 @@ A snapshot shares no queue with the blocks. The replicas write it, one shard at 
 
 - A step still replays, waits for its last chunk and commits in sequence. That is the factor of two to the limit.
 - A takeover at the peak has 1.7 s of silence, and then reads the chain state and the chunks after it. With 3 s proofs that state is about ten times as large, and the lag would pass 5 s. That is not measured.
+- A manifest is the only sign of a live uploader. When the location is slow for everyone, other nodes still try to take over, and each attempt reads the chain state and writes one step for nothing. Telling a slow uploader from a slow location needs a new message.
 - The uploader's node checks each expiry by reading the whole snapshot, which is 16 GB for a billion accounts, on 8 connections. That shares its link with the bodies, and was not run at that size.
 - A snapshot is read back one shard at a time. Until that has ended, the next one does not start and nothing newer expires.
 
@@ -95,4 +121,4 @@ A snapshot shares no queue with the blocks. The replicas write it, one shard at 
 ## Tests
 
 `TestNextStepIsFetchedDuringAWrite`, `TestPrefetchedBlocksSurviveFailuresAndConflicts`, `TestFetchLimitsTheRequestedWeight`, `TestStepWeightFollowsTheRate`, `TestLargeChainStateDoesNotDelayManifests`,
-`TestWriterStoresNoChunkFromAnInvalidBlockOn`, `TestReadBackOverlapsChunksAndRepeatsOnlyADamagedOne` and `TestQueryIsNotHedgedDuringItsWorkTime`.
+`TestLargeSnapshotExportsFewShardsAtATime`, `TestLargeSnapshotPausesWhileBlocksLag`, `TestWriterStoresNoChunkFromAnInvalidBlockOn`, `TestReadBackOverlapsChunksAndRepeatsOnlyADamagedOne` and `TestQueryIsNotHedgedDuringItsWorkTime`.
