@@ -49,6 +49,9 @@ func (d *Dispatcher) assessCongestion() map[block.ShardID]bool {
 		if shard := blocks[0].header.Shard; weights[shard] > 0 || now.Sub(blocks[0].sealTime) >= shortageWait {
 			weights[shard] += blocks.computeWeight()
 			isCongested[shard] = isCongested[shard] || weights[shard] > block.MaxWeight-MinRunRemainder || len(blocks) >= getMaxRunBlocks(d.config)
+			if isCongested[shard] {
+				d.refusingUntilTick = d.congestedUntilTick
+			}
 		}
 	}
 	return isCongested

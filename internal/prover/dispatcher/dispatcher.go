@@ -92,6 +92,8 @@ type Dispatcher struct {
 	ticks              int
 	serviceRate        serviceRate
 	congestedUntilTick int
+	// refusingUntilTick is the last congestedUntilTick at which a shard had a full proof waiting.
+	refusingUntilTick int
 	// shortUntilTick lies ahead while runs have recently waited for workers.
 	shortUntilTick int
 	queueWait      time.Duration

@@ -22,8 +22,8 @@
 //   - It is also duplicated if it does not reach its prover, if it makes no progress, or if the prover is three times
 //     slower than the pool's median. Such a prover gets only redundant jobs until it recovers, unless a shard has no other.
 //   - A job that will take a quarter longer than on the median prover moves to a free worker that would finish 50 ms
-//     sooner, unless blocks wait for workers. A job that has fallen 300 ms behind moves even then, unless the
-//     provers are congested. Nothing moves if all provers are equally slow.
+//     sooner, unless blocks wait for workers. A job that has fallen 300 ms behind moves even then, unless
+//     shards refuse operations for lack of provers. Nothing moves if all provers are equally slow.
 //   - If jobs take long to reach a prover, the node sends fewer at a time, waits longer for them and moves fewer (link.go).
 //   - An invalid proof, or a longer proof time, restarts the job. A revoked key moves it.
 //   - If a prover refuses a block, a second one checks it. If that refuses too, or none is reachable, the leader resigns,

@@ -71,7 +71,7 @@ func (d *Dispatcher) isLate(job *job, a *attempt) bool {
 	}
 	// If workers are short, a move passes the slow one on to another job. Jobs then take turns on it, each until it has fallen maxLag behind.
 	lag := elapsed - time.Duration(a.fraction*float64(poolProofTime))
-	return d.ticks >= d.congestedUntilTick && lag > maxLag && d.estimateRemainingTime(a, slowdown-d.poolSlowdown) > minFurtherLag
+	return d.ticks >= d.refusingUntilTick && lag > maxLag && d.estimateRemainingTime(a, slowdown-d.poolSlowdown) > minFurtherLag
 }
 
 func (d *Dispatcher) areWorkersShort() bool { return d.ticks < d.shortUntilTick }

@@ -172,6 +172,30 @@ func TestFewUnevenWorkersGiveNearlyTheLeastLatency(t *testing.T) {
 	}
 }
 
+// A node that gains shards predicts a long wait, since it has measured its rate of jobs with fewer.
+func TestLaggingJobMovesUnlessFullRunsWaitLong(t *testing.T) {
+	t.Parallel()
+	for weight, isMoveExpected := range map[int]bool{1: true, block.MaxWeight: false} {
+		c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 3, workerCount: 1, proofTime: 3 * time.Second})
+		c.changeConfig(func(config *wire.Config) {
+			for _, prover := range config.GetProvers() {
+				prover.Shards = []uint32{0}
+			}
+		})
+		c.enqueueBlock(c.sealBlock(1, weight))
+		c.RunFor(time.Second)
+		dispatcher := c.dispatchers[0]
+		dispatcher.serviceRate.waitingTicks = 1e6
+		c.enqueueBlock(c.sealBlock(0, 1))
+		c.RunFor(dispatchTime)
+		c.provers[c.lastJobProver].slowdown = 2
+		c.RunFor(2 * time.Second)
+		if hasMoved := c.jobCount > 1; hasMoved != isMoveExpected {
+			t.Errorf("beside a waiting run of weight %d, the job has moved: %t, expected %t", weight, hasMoved, isMoveExpected)
+		}
+	}
+}
+
 func TestBusyLinkOfANodeDoesNotCollapse(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
