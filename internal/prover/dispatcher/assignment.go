@@ -56,9 +56,11 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 		d.sendAttempt(job, prover, "duplicate")
 		return
 	}
+	if d.needsToken(blocks) {
+		d.pacer.tokenCount = max(d.pacer.tokenCount-1, 0)
+	}
 	job := d.addJob(blocks)
 	d.serviceRate.jobCount++
-	d.pacer.tokenCount = max(d.pacer.tokenCount-1, 0)
 	d.metrics.queueSeconds.Observe(d.options.Loop.Now().Sub(blocks[0].sealTime).Seconds())
 	d.sendAttempt(job, prover, "first")
 	d.probeIdleProver(job, prover)

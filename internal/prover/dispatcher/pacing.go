@@ -48,14 +48,19 @@ func (d *Dispatcher) estimateWorkerShare(shardCount int) float64 {
 	return max(equalShare, float64(len(d.jobs))+freeCount/float64(max(len(d.config.GetNodes()), 1)))
 }
 
-// listDueRuns returns the waiting runs that may get a worker now, oldest first. Only a run that can gather further blocks needs a token.
+// needsToken reports whether blocks can gather further ones while they wait.
+func (d *Dispatcher) needsToken(blocks run) bool {
+	return blocks[0].job == nil && blocks.computeWeight() <= block.MaxWeight/2 && len(blocks) < getMaxRunBlocks(d.config)
+}
+
+// listDueRuns returns the waiting runs that may get a worker now, oldest first.
 func (d *Dispatcher) listDueRuns() []run {
 	runs, tokenCount := d.listWaitingRuns(), d.pacer.tokenCount
 	if !d.pacer.isActive || len(d.jobs) == 0 {
 		return runs
 	}
 	return slices.DeleteFunc(runs, func(blocks run) bool {
-		if blocks[0].job != nil || blocks.computeWeight() > block.MaxWeight/2 || len(blocks) >= getMaxRunBlocks(d.config) {
+		if !d.needsToken(blocks) {
 			return false
 		}
 		tokenCount--

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -41,4 +42,18 @@ func TestOnlyBusyShardGetsAllWorkers(t *testing.T) {
 	c.latencies = nil
 	c.runLoad(5 * time.Second)
 	c.requireResults(3*time.Second + 2*dispatchTime)
+}
+
+// A busy shard's jobs could otherwise take every token before a quiet shard has a whole one.
+func TestOnlyLightRunsTakeTokens(t *testing.T) {
+	t.Parallel()
+	for weight, isTokenExpected := range map[int]bool{1: true, block.MaxWeight/2 + 1: false} {
+		c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 1, workerCount: 2, proofTime: proof.MaxProofTime})
+		c.RunFor(proof.MaxProofTime)
+		c.enqueueBlock(c.sealBlock(0, weight))
+		c.RunFor(dispatchTime)
+		if tokenCount := c.dispatchers[0].pacer.tokenCount; c.jobCount != 1 || tokenCount < 1 != isTokenExpected {
+			t.Errorf("%.2f tokens remain after %d jobs of weight %d, expected 1 job that takes a token: %t", tokenCount, c.jobCount, weight, isTokenExpected)
+		}
+	}
 }
