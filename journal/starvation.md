@@ -89,6 +89,21 @@ In the simulation, with one shared core for each node, 6 of 6 seeds keep their s
 - **A count of bad samples** was the first trigger. It was replaced on paper: on nodes that all stall for a fifth of the time it is a random walk without drift, which reaches any threshold. The integral of the lacking capacity drifts down, and its threshold grows with the peers' own typical wait.
   `TestEqualStallsStarveNoNode` has four such patterns.
 
+## Equal bursts of contention
+
+The design above failed its first test with equally noisy hosts. Each node's cores got 0, 1 or 2 busy loops each, drawn anew every 0.2 to 2 s, at 18,000 payments a second. Such contention hardly raises the wait, so the threshold stayed low, and each node in turn was starved.
+A node now also reports the share of the last 30 s in which it was contended or starved. The peers' mean share raises the required deficit by up to 3 s, which takes about 9 s at a quarter of the capacity. One run each, with different random bursts:
+
+| Version | Duration | Starvations | Leader changes | p99, ms |
+| --- | --- | --- | --- | --- |
+| Before any of this (46f99182) | 40 s | | 0 | 671 |
+| Without the contended share (79515cfa) | 55 s | 10 or more | **160** | 2,187 |
+| The share of the most reliable peer | 40 s | 3 | 49 | 928 |
+| **The peers' mean share, with starvations** | 55 s | 1 | 16 | 890 |
+
+The most reliable peer was the one that had just lost its load, and so was never short. The remaining starvation was at the start of the load, before any node had a history. **That is a cost of the design:** the first burst of 0.4 s looks like a lasting shortage, and the old code did better here.
+The other cost is that a node which is starved within a minute or two of its peers' contention keeps its shards for up to 9 s. Beside healthy peers, two more runs had worst seconds of 764 and 835 ms.
+
 ## Nodes that were slow together
 
 At the national peak on 24 nodes, no node was starved, but the relay started 27 times. Eight starts followed a partition. The other 19 came in four groups of 3 to 9 nodes within 130 ms, each ended within 3.4 s, of which 3 s are the minimum, and seven shards moved and came back.

@@ -134,8 +134,10 @@ type CpuLoad struct {
 	IsStarved bool `protobuf:"varint,4,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
 	// The mean of wait_micros over about 10 s.
 	TypicalWaitMicros int64 `protobuf:"varint,5,opt,name=typical_wait_micros,json=typicalWaitMicros,proto3" json:"typical_wait_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The share of about the last 30 s in which other work or the host left the node short of CPU time.
+	ContendedShare float32 `protobuf:"fixed32,6,opt,name=contended_share,json=contendedShare,proto3" json:"contended_share,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CpuLoad) Reset() {
@@ -199,6 +201,13 @@ func (x *CpuLoad) GetIsStarved() bool {
 func (x *CpuLoad) GetTypicalWaitMicros() int64 {
 	if x != nil {
 		return x.TypicalWaitMicros
+	}
+	return 0
+}
+
+func (x *CpuLoad) GetContendedShare() float32 {
+	if x != nil {
+		return x.ContendedShare
 	}
 	return 0
 }
@@ -2507,7 +2516,7 @@ const file_shard_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\x120\n" +
 	"\bcpu_load\x18\t \x01(\v2\x15.pollard.wire.CpuLoadR\acpuLoad\x12\x1f\n" +
 	"\vis_stopping\x18\x14 \x01(\bR\n" +
-	"isStopping\"\xb9\x01\n" +
+	"isStopping\"\xe2\x01\n" +
 	"\aCpuLoad\x12\x1f\n" +
 	"\vwait_micros\x18\x01 \x01(\x03R\n" +
 	"waitMicros\x12\x1d\n" +
@@ -2517,7 +2526,8 @@ const file_shard_proto_rawDesc = "" +
 	"spareCores\x12\x1d\n" +
 	"\n" +
 	"is_starved\x18\x04 \x01(\bR\tisStarved\x12.\n" +
-	"\x13typical_wait_micros\x18\x05 \x01(\x03R\x11typicalWaitMicros\"\xaf\x04\n" +
+	"\x13typical_wait_micros\x18\x05 \x01(\x03R\x11typicalWaitMicros\x12'\n" +
+	"\x0fcontended_share\x18\x06 \x01(\x02R\x0econtendedShare\"\xaf\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +

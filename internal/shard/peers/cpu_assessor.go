@@ -47,11 +47,11 @@ func (m *Monitor) recordUsage(usage cpumeter.Usage) {
 	var peers []peerLoad
 	for _, current := range *m.remotes.Load() {
 		if state := current.state.Load(); state.isConnected && len(current.shards) > 0 {
-			report := state.heartbeat.GetCpuLoad()
-			peers = append(peers, peerLoad{decodeLoad(report), time.Duration(report.GetTypicalWaitMicros()) * time.Microsecond, report.GetIsStarved()})
+			peers = append(peers, decodePeerLoad(state.heartbeat.GetCpuLoad()))
 		}
 	}
-	sample, wasStarved := a.sampler.finishSample(m.options.Loop.Now(), usage), a.starvation.isStarved
+	wasStarved := a.starvation.isStarved
+	sample := a.sampler.finishSample(m.options.Loop.Now(), usage, wasStarved)
 	a.starvation.observe(m.readClock(), sample, a.sampler.mean, peers)
 	a.report = a.sampler.encodeMeans(a.starvation.isStarved)
 	switch {

@@ -13,8 +13,8 @@ const (
 	// Each sample has a weight of 1/smoothingSamples in the mean, to which it contributes a wait of at most maxSampleWait.
 	smoothingSamples = 4
 	maxSampleWait    = 200 * time.Millisecond
-	// typicalSamples replaces smoothingSamples for the typical wait.
-	typicalSamples = 100
+	// typicalSamples replaces smoothingSamples for the typical wait, and contentionSamples for the contended share.
+	typicalSamples, contentionSamples = 100, 300
 	// A tick that is over minStallTime late shows that the whole process did not run.
 	minStallTime = 10 * time.Millisecond
 
@@ -38,6 +38,9 @@ func (l cpuLoad) isShort() bool {
 	return l.wait >= longWait || isWaiting && l.SpareCores <= minSpareShare*l.getCapacity()
 }
 
+// isContended reports whether the node is short of CPU time for another reason than its own load.
+func (l cpuLoad) isContended() bool { return l.isShort() && l.DeniedCores > l.UsedCores/2 }
+
 func decodeLoad(encoded *wire.CpuLoad) cpuLoad {
 	return cpuLoad{
 		Usage: cpumeter.Usage{UsedCores: float64(encoded.GetUsedCores()), SpareCores: float64(encoded.GetSpareCores())},
@@ -54,6 +57,8 @@ type loadSampler struct {
 	dueCount           int
 	mean               cpuLoad
 	typicalWait        time.Duration
+	// contendedShare is the share of the recent samples that were contended, or within a starvation.
+	contendedShare float64
 }
 
 // recordTick is called at each tick. The next one is due after nextDelay.
@@ -75,13 +80,17 @@ func (s *loadSampler) recordTick(now time.Time, nextDelay time.Duration) {
 func (s *loadSampler) isSampleDue() bool { return s.dueCount >= int(loadInterval/heartbeatInterval) }
 
 // finishSample returns the open sample, and adds it to the mean, which has no DeniedCores.
-func (s *loadSampler) finishSample(now time.Time, usage cpumeter.Usage) cpuLoad {
+func (s *loadSampler) finishSample(now time.Time, usage cpumeter.Usage, isStarved bool) cpuLoad {
 	sample := cpuLoad{Usage: usage, wait: min(s.waitSum/time.Duration(s.dueCount), maxSampleWait)}
 	// The cores of a stopped process are idle, but of no use to it.
 	stallShare := s.stallTime.Seconds() / max(now.Sub(s.startTime), loadInterval).Seconds()
 	sample.SpareCores = max(0, sample.SpareCores-stallShare*sample.getCapacity())
 	s.startTime, s.waitSum, s.stallTime, s.dueCount = now, 0, 0, 0
 
+	s.contendedShare -= s.contendedShare / contentionSamples
+	if isStarved || sample.isContended() {
+		s.contendedShare += 1.0 / contentionSamples
+	}
 	s.typicalWait += (sample.wait - s.typicalWait) / typicalSamples
 	s.mean.wait += (sample.wait - s.mean.wait) / smoothingSamples
 	s.mean.UsedCores += (sample.UsedCores - s.mean.UsedCores) / smoothingSamples
@@ -91,7 +100,7 @@ func (s *loadSampler) finishSample(now time.Time, usage cpumeter.Usage) cpuLoad 
 
 func (s *loadSampler) encodeMeans(isStarved bool) *wire.CpuLoad {
 	return &wire.CpuLoad{
-		WaitMicros: s.mean.wait.Microseconds(), TypicalWaitMicros: s.typicalWait.Microseconds(),
+		WaitMicros: s.mean.wait.Microseconds(), TypicalWaitMicros: s.typicalWait.Microseconds(), ContendedShare: float32(s.contendedShare),
 		UsedCores: float32(s.mean.UsedCores), SpareCores: float32(s.mean.SpareCores), IsStarved: isStarved,
 	}
 }

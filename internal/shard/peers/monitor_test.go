@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/cpumeter"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -21,6 +22,7 @@ type testNode struct {
 	*Monitor
 	process                           *simulator.Process
 	chainDelay, diskLatency, readHang time.Duration
+	usage                             cpumeter.Usage
 	isStuck                           bool
 	changeCount                       int
 }
@@ -41,13 +43,14 @@ func startClusterWithDelays(getLinkDelay func(from, to string) time.Duration) *t
 	config := &wire.Config{Placements: []*wire.Placement{{Replicas: nodeNames}}}
 	for _, name := range nodeNames {
 		config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: name})
-		node := &testNode{process: scheduler.NewProcess()}
+		node := &testNode{process: scheduler.NewProcess(), usage: cpumeter.Usage{SpareCores: 1}}
 		loop, endpoint := node.process.NewLoop("monitor"), c.network.Attach(node.process, wire.Peer{Name: name, Role: wire.RoleNode})
 		node.Monitor = New(Options{
 			Name: name, ShardCount: 1, Loop: loop, Network: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ProbeChain:      func(done func(block.Height, error)) { loop.AfterFunc(node.chainDelay, func() { done(0, nil) }) },
 			IsChainElecting: func() bool { return c.isChainElecting },
 			GetStallTime:    func(time.Time) time.Duration { return node.readHang },
+			MeasureCPU:      func() cpumeter.Usage { return node.usage },
 			OnChange:        func(block.ShardID) { node.changeCount++ },
 		})
 		endpoint.Handler = func(from wire.Peer, message proto.Message) bool { return node.HandleMessage(from.Name, message) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // A node decides once, for all of its shards and callers, that it is starved: it is short of CPU time, it gets far less of
@@ -17,10 +18,13 @@ const (
 	// movedShare of its CPU time must be spare on the peers. The rest is a follower's work, or is saved by larger batches.
 	movedShare = 0.5
 	// The deficit is the integral of starvedShare less the node's share, and never negative. It must reach minDeficit, which takes
-	// 0.3 s at a quarter of the capacity, and more where the peers stall too. No single stall gives minShortCount samples.
+	// 0.3 s at a quarter of the capacity, and more where the peers are unreliable too. No single stall gives minShortCount samples.
 	minDeficit, deficitPerPeerWait = 80 * time.Millisecond, 30
-	minShortCount                  = 3
-	maxSampleDuration              = 5 * loadInterval
+	// The peers' mean contended share above toleratedContention adds to it, up to maxContentionDeficit.
+	toleratedContention                        = 0.01
+	deficitPerContention, maxContentionDeficit = 30 * time.Second, 3 * time.Second
+	minShortCount                              = 3
+	maxSampleDuration                          = 5 * loadInterval
 
 	// It has room again with recoveredShare of that, or with roomFactor times what the busiest peer uses.
 	recoveredShare, roomFactor = 0.75, 1.5
@@ -38,8 +42,16 @@ const (
 // peerLoad is what a connected peer has reported.
 type peerLoad struct {
 	cpuLoad
-	typicalWait time.Duration
-	isStarved   bool
+	typicalWait    time.Duration
+	contendedShare float64
+	isStarved      bool
+}
+
+func decodePeerLoad(report *wire.CpuLoad) peerLoad {
+	return peerLoad{
+		cpuLoad: decodeLoad(report), typicalWait: time.Duration(report.GetTypicalWaitMicros()) * time.Microsecond,
+		contendedShare: float64(report.GetContendedShare()), isStarved: report.GetIsStarved(),
+	}
 }
 
 // starvation is the state of the decision.
@@ -62,13 +74,13 @@ func (s *starvation) observe(now time.Duration, sample, mean cpuLoad, peers []pe
 		s.observeRoom(hasRoom(mean, peers))
 		return
 	}
-	share, peerWait := compareCapacity(sample, peers)
+	share := compareCapacity(sample, peers)
 	s.deficit = max(0, s.deficit+time.Duration((starvedShare-share)*float64(duration)))
 	if s.deficit == 0 {
 		s.shortCount = 0
 	} else if share < starvedShare {
 		s.shortCount++
-		if s.shortCount >= minShortCount && s.deficit >= minDeficit+deficitPerPeerWait*peerWait {
+		if s.shortCount >= minShortCount && s.deficit >= computeRequiredDeficit(peers) {
 			s.start()
 		}
 	}
@@ -94,11 +106,11 @@ func (s *starvation) observeRoom(hasRoom bool) {
 	}
 }
 
-// compareCapacity returns the capacity of own as a share of the largest among the peers that have room, and their lowest wait.
+// compareCapacity returns the capacity of own as a share of the largest among the peers that have room.
 // The share is 1 unless own is short of CPU time and its load fits on the peers.
-func compareCapacity(own cpuLoad, peers []peerLoad) (share float64, peerWait time.Duration) {
+func compareCapacity(own cpuLoad, peers []peerLoad) float64 {
 	var spareCores, maxCapacity float64
-	usedCores, peerWait := own.UsedCores, maxSampleWait
+	usedCores := own.UsedCores
 	for _, peer := range peers {
 		switch {
 		case peer.isStarved:
@@ -106,13 +118,27 @@ func compareCapacity(own cpuLoad, peers []peerLoad) (share float64, peerWait tim
 			usedCores += peer.UsedCores
 		default:
 			spareCores, maxCapacity = spareCores+peer.SpareCores, max(maxCapacity, peer.getCapacity())
-			peerWait = min(peerWait, max(peer.wait, peer.typicalWait))
 		}
 	}
 	if !own.isShort() || spareCores <= movedShare*usedCores {
-		return 1, peerWait
+		return 1
 	}
-	return min(1, own.getCapacity()/maxCapacity), peerWait
+	return min(1, own.getCapacity()/maxCapacity)
+}
+
+// computeRequiredDeficit rises with the peers' own shortages, so that this node's must be far longer. peers is not empty.
+func computeRequiredDeficit(peers []peerLoad) time.Duration {
+	peerWait, shareSum := maxSampleWait, 0.0
+	for _, peer := range peers {
+		if peer.isStarved {
+			shareSum++
+			continue
+		}
+		peerWait, shareSum = min(peerWait, max(peer.wait, peer.typicalWait)), shareSum+peer.contendedShare
+	}
+	excessShare := max(0, shareSum/float64(len(peers))-toleratedContention)
+	contentionDeficit := min(time.Duration(excessShare*float64(deficitPerContention)), maxContentionDeficit)
+	return minDeficit + deficitPerPeerWait*peerWait + contentionDeficit
 }
 
 // hasRoom reports whether a starved node could carry its shards again, or about as well as its peers do.

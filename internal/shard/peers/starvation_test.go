@@ -98,6 +98,34 @@ func TestEqualStallsStarveNoNode(t *testing.T) {
 	}
 }
 
+func TestEqualBurstsOfContentionStarveNoNodeButALastingOneDoes(t *testing.T) {
+	// These are the usages of a node with 2 cores, beside 0, 1 and 2 busy loops on each.
+	usages := []cpumeter.Usage{{UsedCores: 0.8, SpareCores: 1.2}, {UsedCores: 0.8, SpareCores: 0.1, DeniedCores: 0.9}, {UsedCores: 0.5, DeniedCores: 1.5}}
+	c, hasBursts := startCluster(), true
+	for _, name := range nodeNames {
+		var startBurst func()
+		startBurst = func() {
+			c.nodes[name].usage = usages[0]
+			if hasBursts {
+				c.nodes[name].usage = usages[c.Random.IntN(len(usages))]
+				c.AfterFunc(c.DrawDuration(200*time.Millisecond, 2*time.Second), startBurst)
+			}
+		}
+		startBurst()
+	}
+	// Nothing distinguishes the first burst from a lasting shortage.
+	c.RunFor(10 * time.Second)
+	if c.RunUntil(2*time.Minute, c.hasStarvedNode) {
+		t.Errorf("%v is starved after %v, expected no node", c.listStarvedNodes(), c.Now())
+	}
+	hasBursts = false
+	c.RunFor(2 * time.Second)
+	c.nodes["a"].usage = usages[2]
+	if !c.RunUntil(30*time.Second, c.hasStarvedNode) {
+		t.Error("no node is starved after 30 s with a quarter of its peers' capacity")
+	}
+}
+
 func newLoad(usedCores, spareCores float64, wait time.Duration) cpuLoad {
 	return cpuLoad{Usage: cpumeter.Usage{UsedCores: usedCores, SpareCores: spareCores}, wait: wait}
 }
