@@ -11,6 +11,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
+// firstHeartbeatTicks after its start, a replica has the status of each live peer. Until then a missing status shows no failure.
+const firstHeartbeatTicks = 4
+
 // repairer replaces a store that is damaged, empty or far behind with a copy of a peer's. The old store acknowledges no
 // body meanwhile, and is replaced only when the copy is complete. A new store may get a state-only copy, which a historyCopier completes.
 type repairer struct {
@@ -41,7 +44,7 @@ func (r *repairer) isCopying() bool { return r.current != nil }
 // shouldReplayDuringCopy reports whether the old store catches up beside its copy, because the shard has no majority without
 // it. Whichever ends first is kept: on a link with a long round trip, bodies arrive far faster than chunks.
 func (r *repairer) shouldReplayDuringCopy() bool {
-	return r.archivedNumber <= r.storage.tip.Header.Number &&
+	return r.archivedNumber <= r.storage.tip.Header.Number && r.env.ticks >= firstHeartbeatTicks &&
 		!r.env.hasMajority(func(member *peers.Member) bool { return member.IsConnected && member.Status.GetEligible() })
 }
 
