@@ -108,7 +108,7 @@ The other cost is that a node which is starved within a minute or two of its pee
 
 At the national peak on 24 nodes, no node was starved, but the relay started 27 times. Eight starts followed a partition. The other 19 came in four groups of 3 to 9 nodes within 130 ms, each ended within 3.4 s, of which 3 s are the minimum, and seven shards moved and came back.
 The only latency that such a group shares is the read from the orderers, which I take for the cause; the components were not logged. A slowness that only this read shows must now last a second longer, unless it exceeds 0.5 s. Slow links and slow saves count as soon as before.
-The cost is that an idle node with a slow disk relays a second later. This was not run again at that size.
+The cost is that an idle node with a slow disk relays a second later. In the next run at that size, the relay started only in the eight nodes that had been cut off. Two nodes were starved there, for 4 and 41 s, with about 3 cores in use; their hosts were not examined.
 
 ## What remains
 
