@@ -28,6 +28,10 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Time on a shard's loop](shard-loop-time.md)
 - [The leader's and the router's cost per transfer](leader-hot-path.md)
 - [400 million accounts](large-states.md)
+- [Moving the load of a starved node](starvation.md)
+- [Telling a stall from a failure](stalls.md)
+- [The end of an outage](end-of-an-outage.md)
+- [The seconds after a region's loss, and the refusals at its return](region-loss-and-return.md)
 
 ## Ordering
 
@@ -44,6 +48,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Two ways in which a fork went unnoticed](ordering-two-missed-fork-detections.md)
 - [A forced recovery could drop or replace final blocks at the end of the log](recovery-drops-the-uncommitted-end.md)
 - [`cluster recover` took missing evidence for no objection](recovery-takes-missing-evidence-for-consent.md)
+- [Reads beside slow orderers](reads-beside-slow-orderers.md)
+- [An orderer that falls 200 ms behind](orderer-lag.md)
 
 ## Proofs
 
@@ -56,6 +62,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Choosing provers by their speed](choosing-provers-by-speed.md)
 - [Stalled provers and slow links](stalled-and-distant-provers.md)
 - [Provers that leave the pool](leaving-the-pool.md)
+- [Long proofs on uneven and scarce provers](uneven-provers.md)
+- [The wait for provers was a wait for the node's link](saturated-node-link.md)
 
 ## State and storage
 
@@ -83,6 +91,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The uploader removes old manifests](bounded-manifests.md)
 - [Two drivers write a location](two-upload-drivers.md)
 - [An audit whose memory does not grow with the history](audit-memory.md)
+- [The upload at a national peak](upload-at-the-national-peak.md)
+- [The audit's time is in its accounts](audit-speed.md)
 
 ## Wallet rules and reads
 
@@ -124,6 +134,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The TypeScript SDK, the shared resend rules and the OpenAPI document](typescript-sdk.md)
 - [Revoking tokens](token-revocation.md)
 - [An absent value is not a zero, and a failed read is not a fact](absent-values.md)
+- [The cost of a waiting call](cost-of-a-waiting-call.md)
 
 ## Operations
 
@@ -178,6 +189,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The national peak on separate machines](national-peak.md)
 - [Losses and the seal among the random faults](random-losses.md)
 - [What the fixes of cluster version 6 cost at the peak](cost-of-the-correctness-fixes.md)
+- [Where the time goes at the brief's size](brief-size.md)
+- [The national peak with its backup on](national-peak-with-backup.md)
 
 ## Bugs
 
@@ -309,6 +322,9 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A step in load must not be refused](step-in-load-is-refused.md)
 - [Eight tokens could waste all of a node's cores](waste-of-many-tokens.md)
 - [A query string was not charged to its call](query-string-memory.md)
+- [Reads were shed while cores were idle](shedding-beside-idle-cores.md)
+- [Payments beside a flood of resends](payments-beside-a-flood-of-resends.md)
+- [The congestion collapse, reproduced](collapse-reproduced.md)
 
 ### Load balancers
 
@@ -373,9 +389,11 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A shard leader that stayed without a majority](shard-leader-without-majority-stays.md)
 - [A shard that loses its majority in phase 2 of a move was not repaired](shard-stuck-after-a-swap.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
-- [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md) **(open)**
-- [A node that is short of CPU time keeps its shards](starved-node.md) **(open)**
+- [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)
+- [A node that is short of CPU time keeps its shards](starved-node.md)
 - [Replacing running nodes under their own names revoked the last copy](replacement-revokes-the-last-copy.md)
+- [Reads kept returning to a silent replica](reads-of-a-silent-replica.md)
+- [An emptied replica replays beside its copy before it has heard its peers](replay-before-the-first-heartbeat.md)
 
 ### Disks and stores
 
@@ -457,6 +475,7 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A faulty prover halted a shard until its nodes restarted](faulty-prover-halts-a-shard.md)
 - [A prover that received no jobs kept attracting them](ordering-one-prover-delays-all-shards.md)
 - [`status` did not name a prover that received no jobs](status-misses-a-prover-without-jobs.md)
+- [The backlog passed its bound](backlog-bound.md)
 
 ### Upload, expiry and repair of the history location
 
@@ -596,3 +615,4 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A lookup on a sealed cluster stayed unknown, and the checker excused too much](sealed-lookup-stays-unknown.md)
 - [A cold read timed out on the host's clock inside the simulation](cold-read-uses-the-hosts-clock.md)
 - [A test deadlocked its own TCP connection](test-shrinks-its-tcp-window.md)
+- [`pollard bench` falls behind when it resends, and gives no cause for a failed read](generator-falls-behind.md)

@@ -120,3 +120,8 @@ The cost is that an idle node with a slow disk relays a second later. In the nex
 - **Returns can bunch.** A shard also needs its node to have been fit for 5 s. After one reset of that time, five shards returned within 1 ms.
 - **A node with under 60% of its peers' cores** counts as starved whenever it is saturated.
 - One comparison at the full rate on 32 cores was void: the host withheld about half of all CPU time in five of six runs, so both versions were overloaded before the fault, with worst seconds of 9 to 28 s. The sixth, with this change and a fifth withheld, had 2.4 s and **19 leader changes on 8 shards**, whose causes were not recorded.
+
+## No node was left to take the callers
+
+An independent review found this by reading. A node became starved only beside a peer with room, but never checked that this peer remained. If two of three were starved and the third stopped, no node was ready, so
+nginx and Kubernetes had no endpoint. With unequal capacities that could last. The state now ends at once if every peer is starved, stopping or silent. `TestStarvationEndsOnceNoPeerCanTakeTheCallers` shows it.

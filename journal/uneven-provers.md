@@ -75,3 +75,11 @@ If the slow prover is an eighth of a scarce pool, p99 rises by 0.4 to 0.5 s, sin
 
 One seed of `TestReadsTakeOneRoundTripFromEveryRegion` failed after these changes, with 655 ms for a bound of 630, although no proof took over 228 ms. A random client had spent a measured payer's balance, so that payer's next payment waited for the ordering
 of its debits. The scenarios of the provers already keep random clients from their payers, and those of the regions now do too.
+
+## The pacer stalled shards beside a pinned prover
+
+An independent review found this by reading. A token went to the oldest waiting run, whether or not a prover could take it. With pinned provers and proofs of a second or more, the run of a shard whose prover had died
+held the node's only token, and its other shards got no proof: the brief's first failure. No test had combined pinning with long proofs.
+
+A cluster with a pinned prover is now not paced. Skipping only the runs that no prover can take would have left the same stall behind a prover that is slow but alive. The cost is that such a cluster keeps the bursts.
+`TestPausedPinnedProverStallsOnlyItsShardWithLongProofs` shows it.

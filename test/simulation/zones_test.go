@@ -35,7 +35,7 @@ func newZonedCluster(t *testing.T, shardCount int, proofTime time.Duration, lead
 		// After the cut, each shard needs workers for two adopted blocks and its new ones at once.
 		*p = parameters{
 			shardCount: shardCount, nodeCount: 6, replicaCount: 3, proverCount: 9, workerCount: shardCount * 2 / 3, proofTime: proofTime,
-			maxLatency: time.Millisecond, ordererTuning: p.ordererTuning, reservedPayerCount: 2,
+			maxLatency: time.Millisecond, ordererTuning: p.ordererTuning,
 		}
 	})
 	config, leaderZones := c.genesis.GetConfig(), map[uint32]string{}

@@ -23,8 +23,13 @@ func (d *Dispatcher) updatePacer() {
 	shardCount := d.countShardsWithBlocks()
 	workerShare := d.estimateWorkerShare(shardCount)
 	jobsPerSecond := workerShare / proofTime.Seconds()
-	d.pacer.isActive = proofTime >= minPacedProofTime && jobsPerSecond < float64(shardCount)*blocksPerSecond
+	d.pacer.isActive = proofTime >= minPacedProofTime && jobsPerSecond < float64(shardCount)*blocksPerSecond && !d.hasPinnedProver()
 	d.pacer.tokenCount = min(d.pacer.tokenCount+jobsPerSecond*tickInterval.Seconds(), 1+workerShare/burstsPerProof)
+}
+
+// hasPinnedProver rules out pacing: the oldest run would hold the token while it waits for its own provers, and stall all other shards.
+func (d *Dispatcher) hasPinnedProver() bool {
+	return slices.ContainsFunc(d.provers, func(prover *remoteProver) bool { return len(prover.config.GetShards()) > 0 })
 }
 
 func (d *Dispatcher) countShardsWithBlocks() int {

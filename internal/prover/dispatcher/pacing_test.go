@@ -57,3 +57,21 @@ func TestOnlyLightRunsTakeTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedPinnedProverStallsOnlyItsShardWithLongProofs(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 2, workerCount: 1, proofTime: proof.MaxProofTime})
+	c.changeConfig(func(config *wire.Config) {
+		config.Provers[0].Shards, config.Provers[1].Shards = []uint32{0}, []uint32{1}
+	})
+	c.enqueueBlock(c.sealBlock(0, 1))
+	c.RunFor(time.Second)
+	c.provers["prover-1"].process.Pause()
+	c.enqueueBlock(c.sealBlock(0, 1))
+	c.RunFor(time.Second)
+	c.enqueueBlock(c.sealBlock(1, 1))
+	c.RunFor(proof.MaxProofTime + time.Second)
+	if c.shards[0].resultCount != 0 || c.shards[1].resultCount != 1 {
+		t.Errorf("the shards have %d and %d proofs, expected 0 and 1", c.shards[0].resultCount, c.shards[1].resultCount)
+	}
+}

@@ -46,7 +46,7 @@ func (m *Monitor) recordUsage(usage cpumeter.Usage) {
 	a := &m.cpu
 	var peers []peerLoad
 	for _, current := range *m.remotes.Load() {
-		if state := current.state.Load(); state.isConnected && len(current.shards) > 0 {
+		if state := current.state.Load(); state.isConnected && len(current.shards) > 0 && !state.heartbeat.GetIsStopping() {
 			peers = append(peers, decodePeerLoad(state.heartbeat.GetCpuLoad()))
 		}
 	}

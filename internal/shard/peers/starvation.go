@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -70,6 +71,10 @@ type starvation struct {
 func (s *starvation) observe(now time.Duration, sample, mean cpuLoad, peers []peerLoad) {
 	duration := min(now-s.sampleTime, maxSampleDuration)
 	s.sampleTime = now
+	if s.isStarved && !slices.ContainsFunc(peers, func(peer peerLoad) bool { return !peer.isStarved }) {
+		s.end() // No peer is left to take its callers.
+		return
+	}
 	if s.isStarved {
 		s.observeRoom(hasRoom(mean, peers))
 		return
@@ -102,9 +107,11 @@ func (s *starvation) observeRoom(hasRoom bool) {
 	}
 	s.roomCount++
 	if s.roomCount >= recoverySamples {
-		s.isStarved, s.endTime = false, s.sampleTime
+		s.end()
 	}
 }
+
+func (s *starvation) end() { s.isStarved, s.endTime = false, s.sampleTime }
 
 // compareCapacity returns the capacity of own as a share of the largest among the peers that have room.
 // The share is 1 unless own is short of CPU time and its load fits on the peers.

@@ -193,6 +193,22 @@ func TestStarvationEndsOnlyWithRoom(t *testing.T) {
 	}
 }
 
+func TestStarvationEndsOnceNoPeerCanTakeTheCallers(t *testing.T) {
+	var s starvation
+	s.observeFor(time.Second, starvedLoad, healthyLoad, healthyLoad)
+	starvedPeer := peerLoad{cpuLoad: healthyLoad, isStarved: true}
+	s.observe(s.sampleTime+loadInterval, starvedLoad, starvedLoad, []peerLoad{starvedPeer, {cpuLoad: healthyLoad}})
+	if !s.isStarved {
+		t.Fatal("the starvation has ended beside a healthy peer")
+	}
+	for range 100 {
+		s.observe(s.sampleTime+loadInterval, starvedLoad, starvedLoad, []peerLoad{starvedPeer})
+		if s.isStarved {
+			t.Fatal("the node is starved although its only peer is too")
+		}
+	}
+}
+
 func TestShardsReturnOneAtATimeAfterAGrowingDelay(t *testing.T) {
 	const shardCount = 64
 	var s starvation

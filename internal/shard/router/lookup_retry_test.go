@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const (
@@ -93,6 +95,16 @@ func TestSlowLookupThatProgressesSettlesEveryKey(t *testing.T) {
 	if index := slices.IndexFunc(answers, isUnknown); index >= 0 {
 		t.Errorf("receipt %d is the first unknown one, expected none", index)
 	}
+}
+
+// A request that merges several calls has no extension.
+func TestKnownBugSlowMergedLookupSettlesEveryKey(t *testing.T) {
+	answers, _ := runSlowLookup(t, 20*slowReplicaKeys, 0)
+	var err error
+	if index := slices.IndexFunc(answers, isUnknown); index >= 0 {
+		err = fmt.Errorf("receipt %d is the first unknown one, expected none", index)
+	}
+	knownbug.ExpectFailure(t, `^receipt 1\d00 is the first unknown one`, err)
 }
 
 func TestSlowLookupEndsWithItsExtension(t *testing.T) {
