@@ -102,3 +102,13 @@ func TestHistoryIsCopiedOnlyOnceTheNodeHasStoppedReplaying(t *testing.T) {
 	s.addBlocks(2, 50)
 	s.addBlocks(3, 30)
 	s.deleteStores(s.nodes[:1])
+	restart()
+	s.replayBlocks(15)
+	if s.hasRequestedHistory {
+		t.Error("node-1 has requested the history of shard 0 while it replays shard 1")
+	}
+	s.replayBlocks(20)
+	if !s.hasRequestedHistory {
+		t.Error("node-1 has not requested the history of shard 0 after the replay of shard 1")
+	}
+}
