@@ -34,6 +34,9 @@ func (r *logReader) readAt(buffer []byte, start logPosition) error {
 	if segment < l.firstSegment.Load() {
 		return errSegmentDeleted
 	}
+	if len(buffer) == 0 {
+		return nil // At the end of a file, an io.ReaderAt may return io.EOF even for no bytes.
+	}
 	if r.file == nil || r.segment != segment {
 		if isRead, err := l.readActive(buffer, start); isRead {
 			return err
