@@ -45,7 +45,7 @@ The machines mostly waited: reads were refused beside idle cores, shards moved t
 
 ## The first answer: the generator
 
-The same machines ran the build before any change, with the first fix of the generator. Every failed read was a refusal for lack of CPU time, on nodes that were 37% idle. No shard left a starved node.
+The same machines ran the build before any change, with the first fix of the generator. Without a fault, every failed read was a refusal for lack of CPU time, on nodes that were 37% idle. No shard left a starved node.
 `test/plainclient` saw far lower latencies than the generators, which [were still the limit](generator-falls-behind.md).
 
 ## After the changes
@@ -100,10 +100,10 @@ Each run has a prover machine that runs for a tenth of the time, the kill of the
 | 1.8 s | 3.39; 4.10 | 3.87; 13.9 | 163,405 | 2.5 million | 7 to 59% |
 | 3 s | 5.73; 6.78 | 6.45; 21.1 | 420,352 | 3.8 million | 14 to 29% |
 
-The last three ran first. I then replaced the machine of that node, and ran the first three. With enough provers and steady hosts, the p99 is 0.5 and 0.7 s above the block and the median proof. `historycheck` passed beside the second row.
+The last three ran first. I then replaced the machine of that node, and ran the first three. In the first row, the proof time was still 0.2 s for 4 of the 44 measured seconds. With enough provers and steady hosts, the p99 is 0.5 and 0.7 s above the block and the median proof. `historycheck` passed beside the second row.
 
 **What stands in the way** is a second fault. In the last two rows the p99 held until a node was killed, and then one of the two survivors was 9 to 23% idle on a host that withheld its time. In the fourth, that node had given up its shards before the run.
-Reads were refused while the other node was still a fifth to a half idle, since a refused read returns to the same node. Shards that returned to the restarted node in that state waited up to 7 s to execute. That was not traced.
+Reads were refused while the other node was still a fifth to a half idle, since `bench` resends a refused read to the same node. For 7 s, `status` also listed shards that had returned to the restarted node and did not yet execute. That was not traced.
 
 ## Three alarms that were the harness
 

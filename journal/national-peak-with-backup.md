@@ -15,7 +15,7 @@ The machines were [those of the earlier runs](national-peak.md), with SeaweedFS 
 | Final p99, ms | 1,332; 2,527 | 1,152; 1,894 | 3,381; 4,284 |
 | Refusals | 10; 278,346 | 0; 0 | 430,479; 2,492,389 |
 | Worst second of the region's loss, s | 2.7; 3.6 | 2.2; 2.9 | 2.4; 2.8 |
-| Of its return | 1.6; 5.0 | 1.4; 1.7 | 2.1; 2.3 |
+| Of its return | 1.6; 5.0 | 1.4; 1.7 | 1.4; 2.3 |
 | Upload lag | 30 s after 80 s, beside a snapshot; then the store was full | The store failed at 14 s | 63 s at the median, at most 88 |
 
 Both failures of the store were my setup: its volume servers had the port of the master's own, so only that one took data.
@@ -28,7 +28,7 @@ Both failures of the store were my setup: its volume servers had the port of the
 | The proof | 369 | 437 | 492 | 501 |
 | Ordering | 79 | 124 | 210 | 862 |
 
-Its nodes computed for 27% of the time, spent 7% in the kernel and 21% in tunnels, and were 37% idle. The limit is about 830 ms at p99, from the block, the proof and two round trips of 60 ms, and its typical second had 890. The last node was starved for some seconds after the step.
+Its nodes computed for 27% of the time, spent 7% in the kernel and 21% in tunnels, and were 37% idle. The limit is about 860 ms at p99, from the block, the proof and two round trips of 60 ms, and its typical second had 890. The last node was starved for some seconds after the step.
 
 **The third run's tail** came at the step and from 180 to 230 s. The shards refused mostly for the age of their backlog. In that second period the host withheld 41 to 46% of one node, which never declared itself starved. Its peers were only a third idle, and themselves contended.
 [That rule](starvation.md) then moves nothing, which is too cautious among 24 nodes.
