@@ -37,3 +37,5 @@ Its nodes computed for 27% of the time, spent 7% in the kernel and 21% in tunnel
 
 **The goal of 5 s is missed.** The peak writes about 56 MB/s. The first uploader wrote 26 to 52 MB/s, and its successor in the store's region 34 to 76, on nodes that were 22 to 42% idle. So the lag grew to 88 s, and then stayed between 57 and 78.
 The first snapshot did not end within the run, and the verified height stayed 0. The benchmark's 2.4 million a second leaves out the transport and the node's other work.
+
+**A further question** needs that size again: which part of a step takes the time, and do longer steps help?
