@@ -39,3 +39,19 @@ Its nodes computed for 27% of the time, spent 7% in the kernel and 21% in tunnel
 The first snapshot did not end within the run, and the verified height stayed 0. The benchmark's 2.4 million a second leaves out the transport and the node's other work.
 
 **A further question** needs that size again: which part of a step takes the time, and do longer steps help?
+
+A fourth run of 125 s without faults answered it. Its build logged each step, delayed takeovers to 6 s, and allowed steps of 4 s instead of 1 s in every second half minute. That build was not kept. The uploader was 30 ms from the store, and the hosts withheld 16%.
+
+| Median step | Steps of 1 s, two periods | Of up to 4 s, two periods |
+| --- | --- | --- |
+| Size, MB | 41; 42 | 92; 92, which is the limit on its weight |
+| Fetch, beside the previous write, ms | 289; 294 | 627; 546 |
+| **Replay and chunks**, ms | **912; 948** | **1,490; 1,540** |
+| Page and manifest, ms | 117; 112 | 112; 133 |
+| MB/s | 41; 40 | 49; 51 |
+
+I had expected the fetch, which waits for the slowest of 24 nodes. It is never the limit. `AppendBlocks` is: about 0.45 s for a step and 12 ms for each MB, where the benchmark needs under 8 ms with everything.
+Longer steps gain a quarter, and still miss 56 MB/s, so the lag reached 22 s. This does not divide that time between the replay and the puts, or between the node's cores, its tunnel and the store.
+The next thing to try is to overlap two steps' writes, so that one's last chunk and manifest do not hold up the next one's replay.
+
+In that run single calls had a p99 of 1,814 ms, and 20 payments were refused. Eleven generators of batches had 1,853 to 2,066 ms, and the twelfth sent 11 s late. Three nodes declared themselves starved, among them the two that lost 54 and 72% of their time.
