@@ -128,3 +128,11 @@ Three alternating runs each on 32 cores, with this release's generator on both s
 | Outage: seconds to normal | 12, 11, 11 | 10, 11, 13 |
 | Its refused payments | 94,000 to 143,000 | 51,000 to 56,000 |
 | Four times the peak over HTTP/1.1: final a second | 31 to 36 | 40 to 51 |
+
+**The quiet figures are unchanged.** Three more alternating runs of 12 s on 8 shards, with the final code and each side's own generator, refused nothing and failed no read:
+
+| Final p99, ms; the nodes' cores | Release 5 | After |
+| --- | --- | --- |
+| The peak in single JSON calls | 605, 602, 588; 4.9 to 5.3 | 612, 602, 597; 4.8 to 5.1 |
+| An eighth of the national peak, in one step | 626, 624, 639; 4.9 | 612, 634, 618; 4.5 to 5.0 |
+| 250,000 a second in streams | 597, 577, 565; 4.3 to 5.0 | 581, 606, 558; 4.4 to 4.9 |
