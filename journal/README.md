@@ -617,3 +617,4 @@ The [known issues](../docs/known-issues.md) describe what is **open**, and the R
 - [A test deadlocked its own TCP connection](test-shrinks-its-tcp-window.md)
 - [`pollard bench` falls behind when it resends, and gives no cause for a failed read](generator-falls-behind.md)
 - [An empty read of a copied log counts as damage](empty-read-counts-as-damage.md)
+- [The checker closes its record before a late escrow ends](checker-closes-before-a-late-escrow.md)

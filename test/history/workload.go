@@ -64,6 +64,8 @@ type Workload struct {
 	feedCursor string
 	// sealedCursor follows the last block of a sealed chain, which may have no event.
 	sealedCursor string
+	// absentOperations had no outcome at their last closing lookup.
+	absentOperations []*api.Transfer
 
 	mutex sync.Mutex
 	// height is the greatest height in any response.

@@ -24,6 +24,7 @@ func (w *Workload) Finish(ctx context.Context) (*Record, error) {
 		{"repeat every account creation", w.settleCreations},
 		{"wait until credits are consumed and holds have expired", w.settleAccounts},
 		{"order the closing transfer", w.orderClosingTransfer},
+		{"wait for the operations that ran after their lookup", w.settleLateOperations},
 	}
 	readSteps := []closingStep{
 		{"list the blocks", w.readReferenceBlocks},
@@ -93,7 +94,31 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 	for key := range w.epochs {
 		unsettled = append(unsettled, &api.Transfer{Id: key.id, From: key.from})
 	}
-	return w.retryOnAnyNode(ctx, func(node int) error {
+	_, err := w.waitUntilSettled(ctx, unsettled)
+	return err
+}
+
+// settleLateOperations moves the closing height past the operations that had not run at their lookup. A cancelled call may
+// still run, and can then fund an escrow that stays open until its deadline.
+func (w *Workload) settleLateOperations(ctx context.Context) error {
+	for {
+		lastHeight, err := w.waitUntilSettled(ctx, w.absentOperations)
+		if err != nil || lastHeight <= w.record.ClosingHeight {
+			return err
+		}
+		if err := w.settleAccounts(ctx); err != nil {
+			return err
+		}
+		if err := w.orderClosingTransfer(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitUntilSettled returns the greatest height of the outcomes of unsettled, and sets absentOperations to those without one.
+func (w *Workload) waitUntilSettled(ctx context.Context, unsettled []*api.Transfer) (lastHeight uint64, err error) {
+	w.absentOperations = nil
+	err = w.retryOnAnyNode(ctx, func(node int) error {
 		for len(unsettled) > 0 {
 			page := unsettled[:min(len(unsettled), pageSize)]
 			receipts, err := w.lookUpTransfers(ctx, node, page)
@@ -102,8 +127,13 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 			}
 			// Only the open operations are looked up again, since a slow cluster may never answer a whole page in time.
 			for index, receipt := range receipts {
-				if !w.isSettled(receipt) {
+				switch {
+				case !w.isSettled(receipt):
 					unsettled, err = append(unsettled, page[index]), fmt.Errorf("receipt {%v} is not settled", receipt)
+				case isOrdered(receipt.Status):
+					lastHeight = max(lastHeight, receipt.Height)
+				default:
+					w.absentOperations = append(w.absentOperations, page[index])
 				}
 			}
 			unsettled = unsettled[len(page):]
@@ -113,6 +143,7 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 		}
 		return nil
 	})
+	return lastHeight, err
 }
 
 func (w *Workload) settleCreations(ctx context.Context) error {
