@@ -8,4 +8,7 @@ its escrow is funded. Nobody then completes that group, so the escrow [is return
 **Fix.** After the closing transfer, the workload looks up again the operations that had no outcome, and waits for any that is in escrow. If one ended above the closing height, it closes again. The rule is unchanged, and an escrow that never ends leaves
 the record incomplete, which fails the test.
 
-**Not established:** whether the recent changes to cancellation in the router made such a late run more likely. No test forces this race.
+An independent reader found no broken promise in the log, but named a second possible cause: a lookup that wrongly misses an ordered escrow, just after a shard's handover. The new wait would have hidden that.
+So the checker now reports `STATUS_NOT_FOUND` for an escrow at or below the known height: `TestLookupMayMissOnlyAnEscrowAboveTheKnownHeight`.
+
+**Not established:** which cause it was, and whether the recent changes to cancellation in the router made such a late run more likely. No test forces this race.

@@ -172,6 +172,7 @@ func (c *checker) checkLookups() {
 
 func (c *checker) checkLookupReceipt(call *Call, key *api.TransferKey, receipt *api.Receipt) {
 	event, knownHeight := c.outcomes[getKey(key)], c.getKnownHeight(call.Start)
+	funded := c.model.escrows[getKey(key)]
 	switch {
 	case receipt.Status == api.Status_STATUS_UNKNOWN:
 	case isOrdered(receipt.Status):
@@ -183,6 +184,8 @@ func (c *checker) checkLookupReceipt(call *Call, key *api.TransferKey, receipt *
 		c.checkLookupDetails(call, receipt)
 	case event != nil && event.Height <= knownHeight:
 		c.reportViolation(RuleRealTime, "%v: receipt {%v} at known height %d, but the chain has {%v}", call, receipt, knownHeight, event)
+	case receipt.Status == api.Status_STATUS_NOT_FOUND && funded != nil && funded.event.Height <= knownHeight:
+		c.reportViolation(RuleRealTime, "%v: receipt {%v} at known height %d, but the chain has the escrow {%v}", call, receipt, knownHeight, funded.event)
 	case receipt.Status == api.Status_STATUS_NOT_FOUND && key.Epoch != 0:
 		c.reportViolation(RuleAcceptance, "%v: accepted operation {%v} is not found", call, key)
 	}
